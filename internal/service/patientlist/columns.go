@@ -2,6 +2,7 @@ package patientlist
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ const (
 	sex        = "sex"
 	age        = "age"
 	ageMonths  = "age_months"
+	ageUnit    = "age_unit"
 	born       = "born"
 	bloodGroup = "blood_group"
 	allergies  = "allergies"
@@ -41,7 +43,7 @@ var meanings = []struct{ meaning, headings string }{
 	{bloodGroup, "bloodgroup bloodtype groupesanguin gruposanguineo"},
 	{allergies, "allergies الحساسيه"},
 	{"complaint", "complaint chiefcomplaint presentingcomplaint diagnosis motif diagnostic diagnostico"},
-	{triage, "triage triagecategory"},
+	{triage, "triage triagecategory triagecolour triagecolor"},
 	{"ward", "ward wardno wardname unit department service salle sala القسم"},
 	{"bed", "bed bedno bednumber lit cama السرير"},
 	{arrived, "arrived arrival arrivaldate dateofarrival admitted admission admissiondate dateofadmission"},
@@ -60,10 +62,14 @@ type Column struct {
 	Meaning string `json:"meaning"`
 
 	order DateOrder // if the heading states one, as "Born (dd/mm/yyyy)" does
+	plain string    // as plainHeading gives it
 }
 
 // titleRows is how many rows may come before the headings.
 const titleRows = 30
+
+// mostColumns keeps it quick to compare headings with each other.
+const mostColumns = 1000
 
 // A table is a list whose headings have been found.
 type table struct {
@@ -110,9 +116,12 @@ func findTable(text string) (best table, _ error) {
 		return best, errors.New(`no row has headings; put "Wristband", "Name" and so on above the columns`)
 	case len(best.columnsOf(wristband)) == 0:
 		return best, lineError(best.heading.Line, `no column is headed "Wristband" or "Patient ID", and each patient needs one`)
+	case len(best.columns) > mostColumns:
+		return best, lineError(best.heading.Line, fmt.Sprintf("a list may have at most %d columns", mostColumns))
 	}
 	best.sortOutRows()
-	return best, nil
+	best.readOtherHeadings()
+	return best, best.checkOneTable()
 }
 
 // sortOutRows leaves out the titles and the headings, which a printed list repeats on each page. It marks the rows of
@@ -156,16 +165,15 @@ func (t table) isHeadings(row sheet.Row, begun bool) bool {
 
 func columnsUnder(row sheet.Row) []Column {
 	columns := make([]Column, len(row.Cells))
-	plain := make([]string, len(row.Cells))
 	for i, cell := range row.Cells {
 		columns[i].Heading = cell
-		plain[i], columns[i].order = plainHeading(cell)
+		columns[i].plain, columns[i].order = plainHeading(cell)
 	}
 	for _, m := range meanings {
 		taken := false
 		for heading := range strings.FieldsSeq(m.headings) {
 			for i := range columns {
-				if plain[i] == heading && (!taken || slices.Contains(several, m.meaning)) {
+				if columns[i].plain == heading && (!taken || slices.Contains(several, m.meaning)) {
 					columns[i].Meaning = m.meaning
 					taken = true
 				}
@@ -196,6 +204,58 @@ func plainHeading(cell string) (string, DateOrder) {
 	return plain, ""
 }
 
+// readOtherHeadings goes by the words of a heading, for the columns that would give a wrong chart if kept as notes.
+// It waits until the table is found, since a patient's row may have such words too.
+func (t *table) readOtherHeadings() {
+	for i, column := range t.columns {
+		rest, ofDate := withoutForm(column.Heading)
+		switch {
+		case column.Meaning != "" && column.plain != "unit":
+		case len(t.columnsOf(age)) > 0 && len(t.columnsOf(ageUnit)) == 0 && t.isAgeUnit(i):
+			t.columns[i].Meaning = ageUnit
+			if column.Meaning != "" { // it was taken for the ward, which another column may be
+				t.chooseWard(i)
+			}
+		case isOutcomeHeading(column.Heading):
+			t.columns[i].Meaning = outcome
+		case ofDate && arrivalHeading.MatchString(rest) && len(t.columnsOf(arrived)) == 0:
+			t.columns[i].Meaning = arrived
+		}
+	}
+}
+
+// chooseWard looks for the ward again, without one column.
+func (t *table) chooseWard(without int) {
+	cells := slices.Clone(t.heading.Cells)
+	cells[without] = ""
+	for _, i := range (table{columns: columnsUnder(sheet.Row{Cells: cells})}).columnsOf("ward") {
+		t.columns[i].Meaning = "ward"
+	}
+}
+
+var arrivalHeading = regexp.MustCompile(`^(arrived|arrival|admitted|admission|admit|arrivee|entree|admision|ingreso|llegada)$`)
+
+// Words of a heading that say only how it is to be answered.
+var (
+	dateWords = strings.Fields("date datetime fecha on")
+	formWords = strings.Fields("y n o s yn yes no oui non si time heure hora at and et of the d de du del la le l patient " +
+		"dd jj mm yy yyyy aa aaaa hh")
+)
+
+// headingWords gives a heading's words as clinic.Fold gives them, with a space between each two.
+func headingWords(heading string) string {
+	return clinic.Fold(strings.Join(strings.FieldsFunc(heading, isNoLetter), " "))
+}
+
+// withoutForm gives what a heading asks about, and whether it asks for a date: "sortie" for "Date de sortie".
+func withoutForm(heading string) (rest string, ofDate bool) {
+	words := slices.DeleteFunc(strings.Fields(headingWords(heading)), func(word string) bool {
+		ofDate = ofDate || slices.Contains(dateWords, word)
+		return slices.Contains(dateWords, word) || slices.Contains(formWords, word)
+	})
+	return strings.Join(words, " "), ofDate
+}
+
 func countKnown(columns []Column) (n int) {
 	for _, column := range columns {
 		if column.Meaning != "" {
@@ -217,10 +277,15 @@ func (t table) columnsOf(meaning string) (found []int) {
 // cellsOf gives the cells that have a meaning, in the rows that can be read.
 func (t table) cellsOf(meaning string) (cells []string) {
 	for _, column := range t.columnsOf(meaning) {
-		for _, row := range t.rows {
-			if t.rowProblem(row) == "" {
-				cells = append(cells, cellText(row, column))
-			}
+		cells = append(cells, t.cellsIn(column)...)
+	}
+	return cells
+}
+
+func (t table) cellsIn(column int) (cells []string) {
+	for _, row := range t.rows {
+		if t.rowProblem(row) == "" {
+			cells = append(cells, cellText(row, column))
 		}
 	}
 	return cells

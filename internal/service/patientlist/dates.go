@@ -120,7 +120,7 @@ func readDate(written string, order DateOrder, zone *time.Location) (time.Time, 
 
 // readBirth reads a date of birth, or a year alone.
 func readBirth(written string, order DateOrder, now time.Time) (string, error) {
-	const firstYear = 1890
+	const firstYear = 1905 // a spreadsheet shows a blank date as a day in 1899, 1900 or 1904
 	if year, err := strconv.Atoi(clinic.Fold(written)); err == nil && year >= firstYear && year <= now.Year() {
 		return strconv.Itoa(year), nil
 	}

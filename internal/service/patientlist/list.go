@@ -105,7 +105,7 @@ func Read(data []byte, order DateOrder, now time.Time) (List, error) {
 		return List{}, fmt.Errorf("a list may have at most %d patients, and this has %d; split it", MostPatients, len(t.rows))
 	}
 	shown := t.orderShown(now)
-	reader := rowReader{table: t, order: cmp.Or(order, shown), now: now, sexes: countSexes(t.cellsOf(sex))}
+	reader := rowReader{table: t, order: cmp.Or(order, shown), now: now, sexes: countSexes(t.cellsOf(sex)), rivals: t.rivals()}
 	list := List{HeadingLine: t.heading.Line, Columns: t.columns, Notes: t.notes()}
 	if order == "" && shown != "" {
 		list.Notes = append(list.Notes, fmt.Sprintf("Dates are read %s, as some of them can only be.", shown))

@@ -101,6 +101,7 @@ func TestWhatCannotBeUsedIsNamed(t *testing.T) {
 		"ID,Name,Outcome\n1,Zoé,died":                                                  `line 2: Outcome: "died" says that this patient has left`,
 		"ID,Allergy (drug),Allergy (food)\n1,sulfa,egg":                                "1 allergies=sulfa; egg",
 		"ID,Village,,Notes\n1,Kisa,x,thin":                                             "1 note=Village: Kisa; x; thin",
+		"ID" + strings.Repeat(",a", 1000):                                              "at most 1000 columns",
 		"ID,Name\n" + strings.Repeat("1,a\n", 5001):                                    "at most 5000 patients",
 	} {
 		if got := understood(text, ""); !strings.Contains(got, want) {

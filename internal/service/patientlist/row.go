@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/model/event"
@@ -26,7 +25,12 @@ var (
 	failed    = regexp.MustCompile(`(?i)^(###+|err:\d+|#n/[adv]|#nv|#[¡¿]?(ref|name|value|div/0|num|null|spill|calc|error|nom|nombre|valeur|valor|nul|nulo|wert|bezug)[!?])$`)
 	wardTitle = regexp.MustCompile(`(?i)^(ward|salle|sala) `)
 	total     = regexp.MustCompile(`(?i)^(grand |sub)?totals?\b`)
+	// ditto stands for the cell above.
+	ditto = regexp.MustCompile(`^[- ]*(["'“”„‘’′″〃«»][ "'“”„‘’′]*|,,|ditto|dito|idem|(same )?as above|same|-do-|do\.)[- .]*$`)
 )
+
+// dittoNames are people's names too.
+var dittoNames = []string{"Dito", "Idem", "Same"}
 
 // notKnown has the ways of leaving a cell blank, as clinic.Fold gives them.
 var notKnown = []string{"", "-", "?", "u", "unk", "unknown", "not known", "n/a", "na", "inconnu", "desconocido"}
@@ -40,9 +44,10 @@ var triageCategories = map[string]string{
 // A rowReader reads the rows of one table.
 type rowReader struct {
 	table
-	order DateOrder
-	now   time.Time
-	sexes sexWords
+	order  DateOrder
+	now    time.Time
+	sexes  sexWords
+	rivals [][2]int
 }
 
 // read also reports whether the row has a date that could be read in two ways.
@@ -58,10 +63,10 @@ func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
 	}
 	for i, column := range r.columns {
 		cell := cellText(row, i)
-		if cell == "" || column.Meaning == wristband {
+		if cell == "" || column.Meaning == wristband || column.Meaning == ageUnit {
 			continue
 		}
-		meaning, value, err := r.readCell(column, cell)
+		meaning, value, err := r.readCell(row, column, cell)
 		if err != nil {
 			p.refuse("%s: %v.", column.Heading, err)
 			ambiguous = ambiguous || errors.As(err, new(ambiguousDate))
@@ -69,6 +74,8 @@ func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
 			p.add(meaning, value)
 		}
 	}
+	r.checkRivals(row, &p)
+	p.checkAge(r.now)
 	return p, ambiguous
 }
 
@@ -86,6 +93,8 @@ func (t table) rowProblem(row sheet.Row) string {
 		return "It has more cells than there are headings. Head every column, and put a cell that has a comma in quotation marks."
 	case slices.Contains(notKnown, strings.ToLower(clinic.KeyOf(band))):
 		return "It has no wristband."
+	case isDitto(band):
+		return "Its wristband only stands for the one above."
 	case len(band) > event.MaxName:
 		return "Its wristband is too long."
 	case spoilt.MatchString(band) || failed.MatchString(band):
@@ -101,21 +110,23 @@ func (t table) rowProblem(row sheet.Row) string {
 }
 
 // readCell gives an empty value for a cell that says only that something is not known.
-func (r rowReader) readCell(column Column, cell string) (meaning, value string, err error) {
+func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning, value string, err error) {
 	meaning = column.Meaning
 	switch {
 	case len(cell) > longestCell:
 		return meaning, "", fmt.Errorf("it is longer than %d bytes", longestCell)
-	case meaning == "" && statusHeading.MatchString(clinic.Fold(column.Heading)) && plainlyLeft(clinic.Fold(cell)):
-		return meaning, "", checkInCare(cell)
 	case meaning == "" && column.Heading != "":
-		return note, column.Heading + ": " + cell, nil
+		return note, column.Heading + ": " + cell, checkMayHaveLeft(column.Heading, cell)
 	case meaning == "":
 		return note, cell, nil
 	case failed.MatchString(cell):
 		return meaning, "", fmt.Errorf("%q is what is left of a formula that failed", cell)
+	case meaning != note && isDitto(cell) && (meaning != name || !slices.Contains(dittoNames, cell)):
+		return meaning, "", dittoError(cell)
 	case isBlank(meaning, cell):
 		return meaning, "", nil
+	case meaning == "ward" && column.plain == "unit" && spanOfTime.MatchString(clinic.Fold(cell)):
+		return meaning, "", fmt.Errorf(`%q is not a ward; if it is the unit of an age, head the column "Age unit"`, cell)
 	}
 	order := cmp.Or(column.order, r.order)
 	switch meaning {
@@ -129,6 +140,9 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 		meaning, value = readAllergy(column.Heading, cell)
 	case age:
 		value, err = readAge(cell)
+		if units := r.columnsOf(ageUnit); len(units) > 0 && !isBlank(ageUnit, cellText(row, units[0])) {
+			value, err = readAgeIn(cell, cellText(row, units[0]))
+		}
 	case ageMonths:
 		meaning = age
 		value, err = readAge(cell + " months")
@@ -142,6 +156,12 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 		value = cell
 	}
 	return meaning, value, err
+}
+
+func isDitto(cell string) bool { return ditto.MatchString(strings.ToLower(cell)) }
+
+func dittoError(cell string) error {
+	return fmt.Errorf("%s stands for the cell above; write that out", cell)
 }
 
 // isBlank reports whether a cell only stands in for an empty one.
@@ -160,14 +180,6 @@ func isBlank(meaning, cell string) bool {
 	return slices.Contains(notKnown, word) || strings.Trim(word, "-–—_.?/ ") == ""
 }
 
-// readAge keeps a word such as "adult". It refuses numbers that are no age, which are usually another column's.
-func readAge(cell string) (string, error) {
-	if _, ok := clinic.YearsOf(cell); !ok && strings.ContainsFunc(cell, unicode.IsDigit) {
-		return "", fmt.Errorf(`%q is not an age such as 34 or "6 months"`, cell)
-	}
-	return cell, nil
-}
-
 func readGroup(cell string) (string, error) {
 	if !clinic.IsBloodGroup(cell) {
 		return "", fmt.Errorf("%q is not a blood group such as O+ or AB-", cell)
@@ -183,34 +195,6 @@ func readTriage(cell string) (string, error) {
 	return category, nil
 }
 
-// What a column may say of whether a patient is still here, as clinic.Fold gives it.
-var (
-	inCare = []string{"no", "n", "non", "false", "0", "alive", "admitted", "in care", "inpatient", "in-patient", "in patient", "on ward",
-		"in ward", "in hospital", "hospitalised", "hospitalized", "hospitalise", "hospitalisee", "hospitalizado", "hospitalizada",
-		"ingresado", "ingresada", "still admitted", "ongoing", "pending"}
-	hasLeft = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|` +
-		`absconded|sorti|alta$)`)
-	// statusHeading is of a column that may say anything, and so may say that.
-	statusHeading = regexp.MustCompile(`\b(status|statut|estado|etat|condition)\b`)
-)
-
-// checkInCare keeps someone who has left from being put on a ward's board.
-func checkInCare(cell string) error {
-	switch said := clinic.Fold(cell); {
-	case slices.Contains(inCare, said):
-		return nil
-	case hasLeft.MatchString(said) || slices.Contains(yesWords, said) || strings.ContainsFunc(said, unicode.IsDigit):
-		return fmt.Errorf("%q says that this patient has left, and only patients in care are brought in", cell)
-	}
-	return fmt.Errorf("%q is not understood; leave it empty for a patient who is in care", cell)
-}
-
-// plainlyLeft is hasLeft for a column that may say anything, such as "left leg" or "referred by the clinic".
-func plainlyLeft(said string) bool {
-	first, _, more := strings.Cut(said, " ")
-	return hasLeft.MatchString(said) && (!more || slices.Contains([]string{"died", "dead", "deceased", "discharged", "absconded"}, first))
-}
-
 // add joins a value to what earlier columns have given the same meaning.
 func (p *Patient) add(meaning, value string) {
 	earlier, has := p.Fields[meaning]
@@ -224,16 +208,6 @@ func (p *Patient) add(meaning, value string) {
 	default:
 		p.Fields[meaning] = earlier + "; " + value
 	}
-}
-
-// wholeAge chooses between a column of years and one of months: the greater is the one that says most.
-func wholeAge(a, b string) string {
-	first, _ := clinic.YearsOf(a)
-	second, _ := clinic.YearsOf(b)
-	if second > first {
-		return b
-	}
-	return a
 }
 
 func (p *Patient) sameAs(other *Patient) bool {

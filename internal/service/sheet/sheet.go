@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -33,6 +34,7 @@ var (
 	wordy = regexp.MustCompile(`[\pL\pN]`)
 	// sepLine is how some exports tell Excel their separator.
 	sepLine = regexp.MustCompile(`^sep=.\n`)
+	digits  = regexp.MustCompile(`\pN+`)
 	// workbook is how the files of Excel and LibreOffice begin.
 	workbook = [][]byte{[]byte("PK\x03\x04"), []byte("\xd0\xcf\x11\xe0")}
 )
@@ -75,6 +77,10 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 			if problem := quoteProblem(text[min(lineStarts[line-1]+column-1, len(text)):], cell, separator); problem != "" {
 				return rows, fmt.Errorf("line %d has %s", line, problem)
 			}
+			if last := line + strings.Count(cell, "\n"); last > line && takesInRows(cells, i, rows, string(separator)) {
+				return rows, fmt.Errorf("line %d has a quotation mark that takes in the rows down to line %d; "+
+					"take it out or, if all that is one cell, put it on one line", line, last)
+			}
 		}
 		if wordy.MatchString(strings.Join(cells, "")) {
 			line, _ := reader.FieldPos(0)
@@ -110,6 +116,40 @@ func quoteProblem(source, cell string, separator rune) string {
 		return "a quotation mark that stands for the cell above; write that out"
 	}
 	return ""
+}
+
+// takesInRows tells a cell of several lines from rows that lie between a stray quotation mark and a later one, such
+// as an inch mark. Both are good CSV, and prose has commas, so it takes two signs that one of the lines is a row.
+func takesInRows(cells []string, column int, above []Row, separator string) bool {
+	if separator == "\t" || !strings.Contains(cells[column], separator) {
+		return strings.Contains(strings.TrimSpace(cells[column]), separator)
+	}
+	width := len(cells)
+	if len(above) > 0 {
+		width = above[len(above)-1].Width
+	}
+	shape := func(text string) string {
+		first, _, _ := strings.Cut(text, separator)
+		return digits.ReplaceAllString(strings.TrimSpace(first), "0")
+	}
+	lines := strings.Split(cells[column], "\n")
+	firstFull := column+strings.Count(lines[0], separator)+1 >= width
+	for i, line := range lines[1:] {
+		parts := strings.Split(line, separator)
+		count := len(parts)
+		if i == len(lines)-2 {
+			count += len(cells) - column - 1
+		}
+		full := firstFull && count >= width
+		// Prose has a space after each separator, except within a number.
+		tight := slices.ContainsFunc(parts[1:], func(part string) bool { return part != "" && !strings.ContainsAny(part[:1], " 0123456789") })
+		numberedAlike := digits.MatchString(parts[0]) && shape(line) == shape(cells[0])
+		uneven := len(cells) != width // which a spreadsheet's rows never are
+		if full && (tight || numberedAlike) || tight && numberedAlike && (count >= width || uneven) {
+			return true
+		}
+	}
+	return false
 }
 
 // tidy evens out the spaces in each cell, and drops the empty cells at the end.

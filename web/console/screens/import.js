@@ -30,6 +30,7 @@ const meanings = {
   sex: "Sex",
   age: "Age",
   age_months: "Age in months",
+  age_unit: "Unit of the age",
   born: "Date of birth",
   blood_group: "Blood group",
   allergies: "Allergies",

@@ -1,0 +1,99 @@
+package patientlist
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"lifeboat/internal/clinic"
+)
+
+var (
+	ageUnitHeading = regexp.MustCompile(`^((age|edad) (units?|unite|unidad)|(units?|unite|unidad) (age|edad))$`)
+	// unitHeading may be of an age's unit, but needs the cells to show it: "Unit" is more often a ward.
+	unitHeading = regexp.MustCompile(`^(units?|unite|unidad|)$|\b(age|edad)\b`)
+	// spanOfTime is no ward's name.
+	spanOfTime = regexp.MustCompile(`^(years?|yrs?|months?|mths?|weeks?|wks?|days|ans|mois|jours|anos|meses|dias)$`)
+)
+
+// readAge keeps a word such as "adult". It refuses numbers that are no age, which are usually another column's.
+func readAge(cell string) (string, error) {
+	if _, ok := clinic.YearsOf(cell); !ok && strings.ContainsFunc(cell, unicode.IsDigit) {
+		return "", fmt.Errorf(`%q is not an age such as 34 or "6 months"`, cell)
+	}
+	return cell, nil
+}
+
+// yearsIn gives the length of a unit of age. S may be for semanas, though a chart reads "40s" as years.
+func yearsIn(unit string) (float64, bool) {
+	years, ok := clinic.YearsOf("1 " + clinic.Fold(unit))
+	return years, ok && clinic.Fold(unit) != "s" && strings.ContainsFunc(unit, unicode.IsLetter)
+}
+
+// readAgeIn reads an age whose unit is in another cell.
+func readAgeIn(cell, unit string) (string, error) {
+	length, ok := yearsIn(unit)
+	if !ok {
+		return "", fmt.Errorf("its unit, %q, is not years, months, weeks or days", unit)
+	}
+	whole := cell + " " + strings.ToLower(unit)
+	if _, bare := clinic.YearsOf(whole); bare && length != 1 {
+		return whole, nil
+	}
+	_, own, _ := clinic.Amount(clinic.Fold(cell))
+	if ownLength, has := yearsIn(own); has && ownLength != length {
+		return "", fmt.Errorf("%q is not in %q, which the row gives as its unit", cell, unit)
+	}
+	return readAge(cell)
+}
+
+// isAgeUnit reports whether a column has the unit of each age, by its heading or by its place and cells.
+func (t table) isAgeUnit(column int) bool {
+	rest, _ := withoutForm(t.columns[column].Heading)
+	others := strings.Join(slices.DeleteFunc(strings.Fields(rest), func(word string) bool {
+		_, is := yearsIn(word) // as in "Years/months"
+		return is || word == "in" || word == "or"
+	}), " ")
+	if ageUnitHeading.MatchString(others) {
+		return true
+	}
+	if column == 0 || t.columns[column-1].Meaning != age || !unitHeading.MatchString(others) {
+		return false
+	}
+	shown := false
+	for _, cell := range t.cellsIn(column) {
+		if _, is := yearsIn(cell); !is && !isBlank(ageUnit, cell) && !isDitto(cell) {
+			return false
+		}
+		shown = shown || spanOfTime.MatchString(clinic.Fold(cell)) || rest != "" && clinic.Fold(cell) == "y" // wards may be lettered
+	}
+	return shown
+}
+
+// wholeAge chooses between a column of years and one of months: the greater is the one that says most.
+func wholeAge(a, b string) string {
+	first, _ := clinic.YearsOf(a)
+	second, _ := clinic.YearsOf(b)
+	if second > first {
+		return b
+	}
+	return a
+}
+
+// checkAge refuses a row whose age and birth are further apart than an estimate or an old list explains.
+func (p *Patient) checkAge(now time.Time) {
+	const slackYears, slackShare, hoursInAYear = 2, 0.25, 8766
+	birth, err := time.Parse(time.DateOnly, p.Fields[born])
+	if err != nil {
+		birth, err = time.Parse(time.DateOnly, p.Fields[born]+"-07-01")
+	}
+	given, ok := clinic.YearsOf(p.Fields[age])
+	since := now.Sub(birth).Hours() / hoursInAYear
+	if ok && err == nil && math.Abs(math.Floor(since)-math.Floor(given)) > max(slackYears, slackShare*given) {
+		p.refuse("Its age, %s, does not fit a birth in %d. Mend one, or leave it empty.", p.Fields[age], birth.Year())
+	}
+}
