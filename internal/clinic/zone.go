@@ -2,12 +2,26 @@ package clinic
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 )
 
 func inZone(ms int64, zone *time.Location) time.Time {
 	return time.UnixMilli(ms).In(cmp.Or(zone, time.UTC))
+}
+
+// MomentsOf gives the moments, in Unix milliseconds, at which a zone's clocks showed a time that is given as UTC: two in the
+// hour that repeats when they go back, and none in the one that they skip.
+func MomentsOf(face time.Time, zone *time.Location) (moments []int64) {
+	for _, side := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		_, offset := face.Add(side).In(zone).Zone()
+		moment := face.Add(-time.Duration(offset) * time.Second)
+		if _, then := moment.In(zone).Zone(); then == offset {
+			moments = append(moments, moment.UnixMilli())
+		}
+	}
+	return slices.Compact(moments)
 }
 
 // clock gives a time at the site, such as "02:56 on 1 Mar". A sentence may be read days later, so it always has its day.

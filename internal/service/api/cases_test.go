@@ -97,6 +97,15 @@ func TestQuestionsAcrossPatients(t *testing.T) {
 	}
 }
 
+func TestAQuestionAboutTheHourThatRepeatsTakesInBoth(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	check(s.api.do(t.Context(), func(srv *server.Server) { check(srv.Set(roster.SettingZone, "Europe/Kyiv")) }))
+	s.write(0,
+		line("P-1", "drug_dose", `{"at":"2025-10-26T03:10:00+03:00","drug":"morphine"}`),
+		line("P-2", "drug_dose", `{"at":"2025-10-26T03:10:00+02:00","drug":"morphine"}`))
+	s.gives("/records?drug=morphine&from=2025-10-26T03:00&to=2025-10-26T03:30", "records.#.patient", `["P-1","P-2"]`)
+}
+
 func TestALongAnswerComesInPartsThatMissNothing(t *testing.T) {
 	const patients, doses = 70, 90
 	s := newSite(t, 3, server.Config{})

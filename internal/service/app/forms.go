@@ -45,15 +45,8 @@ func momentsOf(typed string, zone *time.Location) (moments []int64, err error) {
 	if face.Year() < firstYear {
 		return nil, fmt.Errorf("the year is given as %d; write all four of its digits", face.Year())
 	}
-	for _, side := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
-		_, offset := face.Add(side).In(zone).Zone()
-		moment := face.Add(-time.Duration(offset) * time.Second)
-		if moment.In(zone).Format(layout) == typed {
-			moments = append(moments, moment.UnixMilli())
-		}
-	}
-	if len(moments) == 0 {
+	if moments = clinic.MomentsOf(face, zone); len(moments) == 0 {
 		return nil, fmt.Errorf("the clocks went forward past %s that day, so give the time that they showed", face.Format("15:04"))
 	}
-	return slices.Compact(moments), nil
+	return moments, nil
 }

@@ -58,8 +58,8 @@ func (q Question) filter(zone *time.Location) (filter, error) {
 	if q.Drug+q.Carer+q.Donation+q.From+q.To == "" {
 		return filter{}, Refusal{errors.New("ask for a drug, a carer, a time or a donation number")}
 	}
-	from, errFrom := readTime(q.From, zone, daily.Day.Start, math.MinInt64)
-	to, errTo := readTime(q.To, zone, daily.Day.End, math.MaxInt64)
+	from, errFrom := readTime(q.From, zone, daily.Day.Start, slices.Min, math.MinInt64)
+	to, errTo := readTime(q.To, zone, daily.Day.End, slices.Max, math.MaxInt64)
 	if err := cmp.Or(errFrom, errTo); err != nil {
 		return filter{}, Refusal{err}
 	}
@@ -71,15 +71,21 @@ func (q Question) filter(zone *time.Location) (filter, error) {
 
 func isWordy(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
 
-// readTime is told which end of a day a date stands for, and what no text does.
-func readTime(text string, zone *time.Location, end func(daily.Day) time.Time, otherwise int64) (int64, error) {
+// readTime is told which end of a day a date stands for, which moment a time that repeats does, and what no text does.
+func readTime(text string, zone *time.Location, end func(daily.Day) time.Time, pick func([]int64) int64, otherwise int64) (int64, error) {
+	const local = "2006-01-02T15:04"
 	if text == "" {
 		return otherwise, nil
 	}
 	if day, err := daily.ParseDay(text, zone); err == nil {
 		return end(day).UnixMilli(), nil
 	}
-	for _, layout := range []string{"2006-01-02T15:04", time.RFC3339} {
+	if face, err := time.Parse(local, text); err == nil {
+		if moments := clinic.MomentsOf(face, zone); len(moments) > 0 {
+			return pick(moments), nil
+		}
+	}
+	for _, layout := range []string{local, time.RFC3339} {
 		if moment, err := time.ParseInLocation(layout, text, zone); err == nil {
 			return moment.UnixMilli(), nil
 		}
