@@ -79,6 +79,18 @@ func TestClosingErasesEveryPhoneAndNotTheServer(t *testing.T) {
 	}
 }
 
+func TestAClosedSiteAsksForNoMoreCopiesOfWhatIsArchived(t *testing.T) {
+	s := sharingSite(t, 3, 0)
+	s.write(7)
+	s.syncAll()
+	s.closeMission(s.archive())
+	s.expectErased(s.phones...)
+	s.run(time.Minute)
+	if st := s.server.Status(); st.Thin.Warning != "" || st.Unsafe > 0 {
+		t.Errorf("%d are unsafe, and it warns %q", st.Unsafe, st.Thin.Warning)
+	}
+}
+
 func TestClosingIsRefusedUnlessTheArchiveHasEverything(t *testing.T) {
 	s := sharingSite(t, 4, 0)
 	s.writePages(1)

@@ -62,6 +62,9 @@ func (s *Server) recopy() {
 
 // mend counts the copies of all that is not excused, and has more made where they are too few.
 func (s *Server) mend(excused, sound event.Spans, shares *custody.Tally) {
+	if s.roster.Closed() { // the phones are meant to erase that
+		excused = excused.Union(s.roster.Archived())
+	}
 	copies, send := s.writes.recopier.Count(replication.Census{Excused: excused, ReliedOn: s.upkeep.accounts.ReliedOn, Early: s.awaitingReports()})
 	if !send {
 		return
