@@ -46,6 +46,8 @@ func (s *Syncer) windowOf(h *clients.Client, a *wire.Appetite, pages custody.Pag
 			}
 		case !s.History.Backdated(page.Span.Term, page.Time):
 			lead--
+		case lead == best && (i == 0 || !s.History.Backdated(page.Span.Term, pages[i-1].Time) || pages[i-1].Span.Term != page.Span.Term):
+			first = i // an import began in it, perhaps after records of today
 		}
 	}
 	return first
