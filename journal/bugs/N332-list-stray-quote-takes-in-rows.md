@@ -6,10 +6,10 @@
 
 **Cause.** Such a text is good CSV with one long cell. Only marks that stood alone were doubted.
 
-**Fix.** `takesInRows` in `service/sheet` refuses the file if a cell of several lines has a tab in pasted text, or a line with two signs of being a row: a row's number of cells, separators with no space after them, or a first cell numbered as its own row's is. Lists of staff are read by the same code.
+**Fix.** `takesInRows` in `service/sheet` refuses the file if a cell of several lines has a tab in pasted text, or a line with two signs of being a row: a row's number of cells, separators set as between cells, a first cell numbered as its own row's is, or a row left uneven. Lists of staff are read by the same code.
 
 **Not chosen.** Counting separators alone, which refuses notes of several lines with commas in them.
 
 **Test.** `TestAStrayQuotationMarkTakesInNoRows` in `service/patientlist`.
 
-**Cost.** A true cell whose lines look just like rows must be put on one line. Rows that show only one sign cannot be told from prose, and are still read as the cell that CSV says they are.
+**Cost.** A true cell whose lines look just like rows must be put on one line. Rows that show only one sign cannot be told from prose, and are still read as the cell that CSV says they are (N335).

@@ -1,6 +1,11 @@
 package patientlist
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"lifeboat/internal/harness/knownbug"
+)
 
 func TestARowDoesNotMakeOnePatientOfTwo(t *testing.T) {
 	const two = "line 1: columns 1 and 5 both have wristbands…"
@@ -57,6 +62,8 @@ func TestAStrayQuotationMarkTakesInNoRows(t *testing.T) {
 		"ID,Notes,Allergies\n1,\"hot, weak\nseen, treated\",egg":                  "1 allergies=egg note=hot, weak seen, treated",
 		"ID,Name,Notes\n1,Li,\"fluids\n1,000 ml\"":                                "1 name=Li note=fluids 1,000 ml",
 		"ID,Name,Notes\n1,Li,\"Kisa\n12,Mill road\"":                              "1 name=Li note=Kisa 12,Mill road",
+		"Name, ID, Notes\nAda, 1, \"numb\nBo, 2, cut of 5\"":                      stray,
+		"Name,ID,Notes,Ward\nAda,1,\"numb\nBo,2,cut of 5\"":                       stray,
 		"ID,Notes,Ward,Bed\n1,\"hot\nweak,pale\",A,2":                             "1 bed=2 note=hot weak,pale ward=A",
 		"ID\tNotes\n1\t\"hot\nweak\"":                                             "1 note=hot weak",
 	})
@@ -91,4 +98,10 @@ func TestAnAgeIsReadWithItsUnitAndItsBirth(t *testing.T) {
 		"ID,DOB\n1,1899-12-30\n2,1900-01-01":                    "line 2: DOB: nobody…\nline 3: DOB: nobody…",
 		"ID,Age,DOB\n1,2,1970-01-01\n2,6,2025-09-01\n3,40,1980": "line 2: Its age, 2, does not fit…\nline 3: Its age…\n3 age=40 born=1980",
 	})
+}
+
+func TestAStrayQuotationMarkInAShortRowTakesInNoRow(t *testing.T) {
+	got := understood("Name,ID,Notes,Ward\nAda,1,\"numb\nBo,2,cut of 5\",A", "")
+	kept := strings.Contains(got, "quotation mark") || strings.Contains(got, "name=Bo")
+	knownbug.Expect(t, "N335", kept, "two rows are read as %q", got)
 }

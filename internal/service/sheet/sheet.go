@@ -74,10 +74,12 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 		}
 		for i, cell := range cells {
 			line, column := reader.FieldPos(i)
-			if problem := quoteProblem(text[min(lineStarts[line-1]+column-1, len(text)):], cell, separator); problem != "" {
+			start := min(lineStarts[line-1]+column-1, len(text))
+			if problem := quoteProblem(text[start:], cell, separator); problem != "" {
 				return rows, fmt.Errorf("line %d has %s", line, problem)
 			}
-			if last := line + strings.Count(cell, "\n"); last > line && takesInRows(cells, i, rows, string(separator)) {
+			spaced := strings.HasSuffix(text[:start], " ")
+			if last := line + strings.Count(cell, "\n"); last > line && takesInRows(cells, i, rows, string(separator), spaced) {
 				return rows, fmt.Errorf("line %d has a quotation mark that takes in the rows down to line %d; "+
 					"take it out or, if all that is one cell, put it on one line", line, last)
 			}
@@ -120,7 +122,8 @@ func quoteProblem(source, cell string, separator rune) string {
 
 // takesInRows tells a cell of several lines from rows that lie between a stray quotation mark and a later one, such
 // as an inch mark. Both are good CSV, and prose has commas, so it takes two signs that one of the lines is a row.
-func takesInRows(cells []string, column int, above []Row, separator string) bool {
+// A cell is spaced if a space comes before it, as in a list that is typed by hand.
+func takesInRows(cells []string, column int, above []Row, separator string, spaced bool) bool {
 	if separator == "\t" || !strings.Contains(cells[column], separator) {
 		return strings.Contains(strings.TrimSpace(cells[column]), separator)
 	}
@@ -142,10 +145,12 @@ func takesInRows(cells []string, column int, above []Row, separator string) bool
 		}
 		full := firstFull && count >= width
 		// Prose has a space after each separator, except within a number.
-		tight := slices.ContainsFunc(parts[1:], func(part string) bool { return part != "" && !strings.ContainsAny(part[:1], " 0123456789") })
+		cut := slices.ContainsFunc(parts[1:], func(part string) bool {
+			return part != "" && (spaced || !strings.ContainsAny(part[:1], " 0123456789"))
+		})
 		numberedAlike := digits.MatchString(parts[0]) && shape(line) == shape(cells[0])
 		uneven := len(cells) != width // which a spreadsheet's rows never are
-		if full && (tight || numberedAlike) || tight && numberedAlike && (count >= width || uneven) {
+		if full && (cut || numberedAlike) || cut && (uneven || numberedAlike && count >= width) {
 			return true
 		}
 	}
