@@ -13,4 +13,17 @@ It took 1.7 GB at six weeks with photos. F2 and F3 found that finished pages of 
 | `--photos 60 --turnover`: 843,000 writes, photos of 75 kB | 216 MiB | 239 MiB |
 | `--photos 30 --mb 128`, with `kb` set to 300: 378 MB of photos | 548 MiB | 459 MiB |
 
-These have a twentieth of a full site's writes, and 0.5.0 does not pass 1 GiB in them either. So they show no regression, and cannot show that the full mission now fits. That drill needs over 16 GB of disk.
+These have a twentieth of a full site's writes, and 0.5.0 does not pass 1 GiB in them either. So they show no regression, and cannot show that the full mission now fits.
+
+**Larger runs.** The full drill, with seed 7213, took 17 GB of disk by its twentieth day, so it needs about 25 GB and half as much again for its export. It was stopped, and so was one of twelve phones
+with the same writes and photos a day. Their folders were run as real processes on loopback, on a busy machine. Nothing judged these runs.
+
+| Site | Started on its own disk | A blank server |
+| --- | --- | --- |
+| 8.1 million events and 20 days of photos; 40 of 180 phones, which had few of the photos | 188 MiB, and 368 with an export | 584 and 607 MiB |
+| 12.3 million and 31 days; all 12 phones, of 150 MB. Stopped with every page and about half of the photos back. | 208 MiB | 684 MiB |
+
+A straight line through those gives about 800 MiB at the full 16.8 million. In a heap profile of the first, about half of the live memory at the peak was pages being decoded, and was freed at the end.
+
+**The disk grew instead (N295, open, with no test).** In the second run the file cache held at 11 GB, beside a store of 1.6 GB, while photos came at about 30 a second. There were 3,501 files for 752 pages.
+By reading, each photo that joins an old page has that page filed again, and the last version is kept for a while for its readers. The run was stopped before they could go.
