@@ -25,5 +25,4 @@ with the same writes and photos a day. Their folders were run as real processes 
 
 A straight line through those gives about 800 MiB at the full 16.8 million. In a heap profile of the first, about half of the live memory at the peak was pages being decoded, and was freed at the end.
 
-**The disk grew instead (N295, open, with no test).** In the second run the file cache held at 11 GB, beside a store of 1.6 GB, while photos came at about 30 a second. There were 3,501 files for 752 pages.
-By reading, each photo that joins an old page has that page filed again, and the last version is kept for a while for its readers. The run was stopped before they could go.
+**The disk grew instead (N295).** In the second run the file cache held at 11 GB, beside a store of 1.6 GB, while photos came at about 30 a second. There were 3,501 files for 752 pages.
