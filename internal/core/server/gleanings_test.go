@@ -60,6 +60,9 @@ func (l sparseLoss) writtenOff(t *testing.T) (*site, event.Span) {
 	s.syncAll()
 	s.syncAll()
 	s.expect(server.Whole, longPages*sparsePage-gleanings)
+	if n := allergies(must(s.server.EarlyChart(longStay, nil)())); n != gleanings {
+		t.Fatalf("the chart has %d allergies", n)
+	}
 	return s, lost
 }
 
@@ -104,12 +107,20 @@ func (s *site) heldWithin(lost event.Span) (n int) {
 
 func (s *site) expectNoPagesOf(lost event.Span) {
 	s.t.Helper()
+	keepers := s.gleanersOf(lost)
 	for _, p := range s.phones {
-		if slices.ContainsFunc(p.RunStore().InPage(lost), func(it runstore.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }) {
+		runs, most := p.RunStore().InPage(lost), 1 // what is left of the page
+		if slices.Contains(keepers, p) {
+			most += gleanings
+		}
+		if len(runs) > most {
+			s.t.Errorf("%s has %d runs of the page", p.Status().Self.Name, len(runs))
+		}
+		if slices.ContainsFunc(runs, func(it runstore.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }) {
 			s.t.Errorf("%s has them as pages", p.Status().Self.Name)
 		}
 	}
-	if n := len(s.gleanersOf(lost)); n > event.SafeCopies {
+	if n := len(keepers); n > event.SafeCopies {
 		s.t.Errorf("%d phones have them", n)
 	}
 }
