@@ -16,6 +16,8 @@ type knowledge struct {
 	unmerged history
 	// blindArrivals takes it that whoever registers an arrival was shown no chart.
 	blindArrivals bool
+	// narrowDischarges takes it that a discharge outdates nothing on a wristband that its author did not know of.
+	narrowDischarges bool
 }
 
 func (p person) knowledge() knowledge {

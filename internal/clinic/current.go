@@ -66,6 +66,8 @@ func (k knowledge) outdates(later, earlier *Record) bool {
 		return false
 	case earlier.mayFollow(later):
 		return false
+	case k.narrowDischarges && later.Kind == KindDischarge && earlier.Kind != KindDischarge && !k.isAbout(later, earlier.band()):
+		return false
 	case k.saw(later, earlier) || k.saw(earlier, later):
 		return true
 	}

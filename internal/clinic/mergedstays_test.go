@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 )
 
 func TestMergingADischargedDuplicateLeavesAReturnedPatientInCare(t *testing.T) {
@@ -189,4 +190,29 @@ func TestMergingADischargedWristbandIsRaisedThoughThePatientWasMergedBefore(t *t
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
 	p := patient(t, s, "P")
 	equal(t, "merged", []any{p.InCare(), len(p.Due), alertKinds(p)}, []any{true, 1, []string{"place"}})
+}
+
+func TestMergingADischargedWristbandIsRaisedThoughTheLastMoveWasFromPaper(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "move", `{"ward":"2","at":%d}`, ago(s, time.Hour))
+	s.Write(1, "T", "register", `{"admit":true}`)
+	s.Write(1, "T", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	equal(t, "merged", []any{p.InCare(), len(p.Due), alertKinds(p)}, []any{true, 1, []string{"place"}})
+	s.Write(1, "P", "move", `{"ward":"2"}`)
+	p = patient(t, s, "P")
+	equal(t, "settled", []any{len(p.Due), len(p.Alerts)}, []any{1, 0})
+}
+
+func TestAMergeSettlesNoDischargeThatCouldEndEitherStay(t *testing.T) {
+	s := admitted()
+	s.Write(2, "T", "discharge", `{"outcome":"transferred"}`)
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "register", `{"admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 2*time.Hour))
+	equal(t, "before the merge", alertKinds(patient(t, s, "P")), []string{"place"})
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	knownbug.Expect(t, "N317", patient(t, s, "P").InCare(), "the patient is discharged, with no alert")
 }

@@ -84,6 +84,7 @@ func (s Site) ward(id event.ID) string {
 // so a wristband's registration is one of them if it disagrees with the rest, and nothing has been written knowing both.
 func (p person) whereabouts(k knowledge) history {
 	changes := p.passage().changes
+	k.narrowDischarges = true
 	current := k.current(changes)
 	returned := current.of(KindRegister).last()
 	rebanded := changes.of(KindRegister).last() // if it is under a new wristband, its author was shown no discharge
