@@ -63,6 +63,7 @@ type Ledger struct {
 }
 
 type retiredFile struct {
+	page event.Span
 	name string
 	at   time.Duration
 }
@@ -109,16 +110,30 @@ func (l *Ledger) install(d *draft) {
 		l.unfiled -= old.stampedBytes
 		l.files.noteReplacement(s)
 	}
-	for _, f := range old.files() {
-		l.retired = append(l.retired, retiredFile{f.name, l.now})
-	}
-	for _, f := range s.files() {
-		l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == f.name })
-	}
+	l.retire(old, s)
 	l.decodedPages[s.page] = s
 	l.sorted = nil
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == s.page })
 	l.known = l.known.Union(s.known)
+}
+
+// retire keeps the files of a page's last version for a while, and deletes those of any before it. A reader that has
+// one of those in view reads the newest in its place.
+func (l *Ledger) retire(old, next *decodedPage) {
+	uses := func(s *decodedPage, name string) bool {
+		return slices.ContainsFunc(s.files(), func(f *file) bool { return f.name == name })
+	}
+	l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool {
+		if r.page == next.page && !uses(next, r.name) {
+			l.files.fileCache.Delete(r.name)
+		}
+		return r.page == next.page
+	})
+	for _, f := range old.files() {
+		if !uses(next, f.name) {
+			l.retired = append(l.retired, retiredFile{next.page, f.name, l.now})
+		}
+	}
 }
 
 // touch gives a chart a new version.

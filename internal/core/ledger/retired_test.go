@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/run/runtest"
 	"lifeboat/internal/format/runstore"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/storage/store/memstore"
 	"lifeboat/internal/storage/store/storetest"
 )
@@ -44,5 +43,7 @@ func TestPhotosThatComeBackOneByOneDoNotMultiplyTheFileCache(t *testing.T) {
 	if cached() == 0 {
 		t.Fatal("nothing was filed")
 	}
-	knownbug.Expect(t, "N295", peak <= 2*cached(), "the cache took %d bytes, for a page of %d", peak, cached())
+	if peak > 2*cached() {
+		t.Errorf("the cache took %d bytes, for a page of %d", peak, cached())
+	}
 }
