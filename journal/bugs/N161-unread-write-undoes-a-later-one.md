@@ -13,12 +13,12 @@
 **Cost.** Two small records for each boot, and about 100 bytes of the manifest.
 
 **A form counted twice** if its trace or its unsent write was in the unread part, and it was sent again during that start. The server never learns of forms, and to refuse them all would stop care.
-So the manifest now has 28 bits of the hash of each form that the phone remembers. Such a start refuses a form that is marked there and is out of sight, and says that it may be recorded. It takes any other.
-Where it has no marks to go by, as at the first start after an upgrade or with over about 2,000 unsent forms, it refuses each form that it does not know, and still takes writes with none.
+So the manifest now has 32 bits of the hash of each form that the phone remembers. Such a start refuses a form that is marked there and is out of sight, and says that it may be recorded. It takes any other.
+At first it refused every form where it had no marks to go by: see [N350](N350-new-forms-refused-after-a-backlog.md) and [N351](N351-unread-form-of-an-earlier-release.md).
 The app needs none of this, since it draws each token on the screen.
 
 The test had asked for the first write's id. That would take the whole traces, over 12 kB, in a manifest that is written at every sync, and could not say whether a hidden write is safe.
-It now asks for the refusal, and for each form's first id once the file is back: `TestAFormWhoseTraceCannotBeReadCountsOnce`. Also `TestAPhoneThatCannotKnowItsUnreadFormsRecordsNoneTwice`, and on the real program `TestAFormInAFileThatGivesReadErrorsIsNotRecordedAgain`.
-It costs about 2 kB of the manifest, and a record of about 75 bytes for each form. If the file is moved away, its forms are forgotten with it.
+It now asks for the refusal, and for each form's first id once the file is back: `TestAFormWhoseTraceCannotBeReadCountsOnce`. Also `TestAPhoneWithAnUnreadBacklogRecordsNoneOfItTwiceAndTakesNewForms`, and on the real program `TestAFormInAFileThatGivesReadErrorsIsNotRecordedAgain`.
+If the file is moved away, its forms are forgotten with it.
 
 **The list of starts** was passed over if the unreadable file had more than eight of them, as a tester showed. It is now taken whenever the state that was read lacks its last start: `TestAPhoneWhoseLatestStartsCannotBeReadIsNotTakenForARestoredCopy`.

@@ -1,8 +1,11 @@
 package phone
 
 import (
+	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
@@ -12,118 +15,134 @@ import (
 var ErrFormUnread = errors.New("this form may be recorded already, in a part of the phone's disk that cannot be read, so it is not " +
 	"recorded again; look at the chart, and send it as a new form only if it is not there")
 
-const (
-	marksPrefix = "pf"
-	markLists   = 32
-	markSize    = 3
-	mostMarks   = 84 // in one list, which must fit in a vital value
-)
+// unmarkedForms is the warning of a boot that cannot tell such a form from a new one. It takes both, since care must not wait.
+const unmarkedForms = "a part of the phone's disk that cannot be read may have forms that an earlier release took; " +
+	"if one of those is sent again it is recorded twice, so look at the chart first"
 
-// The first byte of a stored list.
 const (
-	marksUnknown = iota
-	marksListed
+	// marksPrefix, with a number, is the key of a list. Alone, it says that no form lacks a mark.
+	marksPrefix = "pf"
+	markSize    = 4
+	listedMarks = 32 // a list must fit in a vital value, and is stored again at each change
 )
 
 type formMark [markSize]byte
 
+// markOf takes a form's key.
+func markOf(key string) formMark {
+	sum := event.Digest([]byte(key))
+	return formMark(sum[:])
+}
+
 // formMarks has a few bytes of the hash of each form that the phone remembers, in records that are Vital. A boot that
 // cannot read everything then knows which forms it may be missing. A nil one marks nothing.
 type formMarks struct {
-	store store.Store
-	lists [markLists]markList
+	store    store.Store
+	lists    map[uint32][]formMark
+	listsOf  map[formMark][]uint32 // one for each form that has the mark
+	filling  uint32                // the highest list
+	complete bool                  // the forms that are out of sight all have marks
 }
 
-type markList struct {
-	marks   []formMark
-	unknown bool // it may lack some that are out of sight
+func marksKey(list uint32) string {
+	return string(binary.BigEndian.AppendUint32([]byte(marksPrefix), list))
 }
 
-// markOf takes a form's key.
-func markOf(key string) (list int, m formMark) {
-	sum := event.Digest([]byte(key))
-	return int(sum[0]) % markLists, formMark(sum[1:])
-}
-
-func marksKey(list int) string { return marksPrefix + string(rune(list)) }
-
-// openMarks keeps the stored marks if some of the outbox is out of sight, and otherwise makes them afresh.
+// openMarks marks each form that is in sight. It keeps other marks only if some of the outbox is out of sight.
 func openMarks(o *outbox) *formMarks {
-	f := &formMarks{store: o.store}
-	inSight := func(key string) {
-		list, m := markOf(key)
-		f.lists[list].marks = append(f.lists[list].marks, m)
-	}
+	f := loadMarks(o.store)
+	inSight := map[formMark]int{}
 	for _, form := range o.forms {
-		inSight(form.key)
+		inSight[markOf(form.key)]++
 	}
 	for form := range o.byForm {
-		inSight(formKey(form))
+		inSight[markOf(formKey(form))]++
 	}
-	for i := range f.lists {
-		stored, _ := o.store.Get(marksKey(i)) // an earlier release made none
-		l := &f.lists[i]
-		if len(o.unread) > 0 {
-			l.recall(stored)
+	sound := len(o.unread) == 0
+	changed := map[uint32]bool{}
+	for m := range f.listsOf {
+		for sound && len(f.listsOf[m]) > inSight[m] {
+			changed[f.drop(m)] = true
 		}
-		slices.SortFunc(l.marks, func(a, b formMark) int { return slices.Compare(a[:], b[:]) })
-		if value := l.encode(); !slices.Equal(value, stored) {
-			o.store.Put(marksKey(i), value)
+	}
+	for _, m := range slices.SortedFunc(maps.Keys(inSight), func(a, b formMark) int { return slices.Compare(a[:], b[:]) }) {
+		for len(f.listsOf[m]) < inSight[m] {
+			changed[f.place(m)] = true
+		}
+	}
+	for _, list := range slices.Sorted(maps.Keys(changed)) {
+		f.save(list)
+	}
+	if sound && !f.complete {
+		f.complete = true
+		f.store.Put(marksPrefix, []byte{1})
+	}
+	return f
+}
+
+func loadMarks(st store.Store) *formMarks {
+	f := &formMarks{store: st, lists: map[uint32][]formMark{}, listsOf: map[formMark][]uint32{}}
+	for _, key := range slices.Sorted(maps.Keys(st.List())) {
+		f.complete = f.complete || key == marksPrefix
+		number, ok := strings.CutPrefix(key, marksPrefix)
+		if !ok || len(number) != 4 {
+			continue
+		}
+		f.filling = binary.BigEndian.Uint32([]byte(number))
+		value, _ := st.Get(key) // the store reports one that is damaged
+		for ; len(value) >= markSize; value = value[markSize:] {
+			f.place(formMark(value))
 		}
 	}
 	return f
 }
 
-func (l *markList) recall(stored []byte) {
-	l.unknown = len(stored)%markSize != 1 || stored[0] != marksListed
-	if l.unknown {
-		return
+// place and drop give the list that must be saved.
+func (f *formMarks) place(m formMark) (list uint32) {
+	if len(f.lists[f.filling]) >= listedMarks {
+		f.filling++
 	}
-	for m := range slices.Chunk(stored[1:], markSize) {
-		if !slices.Contains(l.marks, formMark(m)) {
-			l.marks = append(l.marks, formMark(m))
-		}
-	}
+	f.lists[f.filling] = append(f.lists[f.filling], m)
+	f.listsOf[m] = append(f.listsOf[m], f.filling)
+	return f.filling
 }
 
-func (l *markList) encode() []byte {
-	if l.unknown || len(l.marks) > mostMarks {
-		return []byte{marksUnknown}
+func (f *formMarks) drop(m formMark) (list uint32) {
+	list, f.listsOf[m] = f.listsOf[m][0], f.listsOf[m][1:]
+	if len(f.listsOf[m]) == 0 {
+		delete(f.listsOf, m)
 	}
-	value := []byte{marksListed}
-	for _, m := range l.marks {
+	i := slices.Index(f.lists[list], m)
+	f.lists[list] = slices.Delete(f.lists[list], i, i+1)
+	return list
+}
+
+func (f *formMarks) save(list uint32) {
+	var value []byte
+	for _, m := range f.lists[list] {
 		value = append(value, m[:]...)
 	}
-	return value
+	if len(value) > 0 {
+		f.store.Put(marksKey(list), value)
+		return
+	}
+	delete(f.lists, list)
+	f.store.Delete(marksKey(list))
 }
 
 // mayHave reports whether a form could be one that was marked.
-func (f *formMarks) mayHave(key string) bool {
-	if f == nil {
-		return false
-	}
-	list, m := markOf(key)
-	return f.lists[list].unknown || slices.Contains(f.lists[list].marks, m)
-}
+func (f *formMarks) mayHave(key string) bool { return f != nil && len(f.listsOf[markOf(key)]) > 0 }
 
 // add goes before the form's write is stored.
 func (f *formMarks) add(key string) {
-	if f == nil {
-		return
+	if f != nil {
+		f.save(f.place(markOf(key)))
 	}
-	list, m := markOf(key)
-	f.lists[list].marks = append(f.lists[list].marks, m)
-	f.store.Put(marksKey(list), f.lists[list].encode())
 }
 
-// remove leaves the stored list as it is, until that is next added to.
+// remove is for a form that the phone no longer remembers.
 func (f *formMarks) remove(key string) {
-	if f == nil {
-		return
-	}
-	list, m := markOf(key)
-	l := &f.lists[list]
-	if i := slices.Index(l.marks, m); i >= 0 {
-		l.marks = slices.Delete(l.marks, i, i+1)
+	if f.mayHave(key) {
+		f.save(f.drop(markOf(key)))
 	}
 }

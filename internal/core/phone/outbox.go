@@ -265,6 +265,8 @@ func (o *outbox) forget(w *pending) {
 			o.marks.remove(o.forms[0].key)
 			o.forms = o.forms[1:]
 		}
+	} else if w.form != "" {
+		o.marks.remove(formKey(w.form))
 	}
 	o.store.Delete(w.key())
 	o.bytes -= w.size

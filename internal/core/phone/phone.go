@@ -164,6 +164,9 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	if cfg.FormsOutliveBoots {
 		p.outbox.marks = openMarks(p.outbox)
+		if !p.outbox.marks.complete {
+			p.noteDamage(unmarkedForms)
+		}
 	}
 	p.purging = purging
 	p.directory = directory.Open(st)

@@ -1,13 +1,17 @@
 package server_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/memstore"
@@ -97,30 +101,104 @@ func TestAFormWhoseTraceCannotBeReadCountsOnce(t *testing.T) {
 	s.expect(server.Whole, len(ids))
 }
 
-func TestAPhoneThatCannotKnowItsUnreadFormsRecordsNoneTwice(t *testing.T) {
-	for name, c := range map[string]struct {
-		marked bool
-		forms  int
-	}{"an earlier release wrote them": {false, 1}, "they are too many to mark": {true, 4000}} {
-		t.Run(name, func(t *testing.T) {
-			s := newSite(t, server.Config{})
-			disk := s.enrolOnDisks(1, phone.Config{FormsOutliveBoots: c.marked})[0]
-			then := disk.Clone()
-			for i := range c.forms {
-				must(s.phones[0].Write(s.now, doseOnForm(i)))
-			}
-			for range 2 {
-				p := s.startFirstOn(readUpTo(then, disk))
-				for i := range c.forms {
-					if id, err := p.Write(s.now, doseOnForm(i)); !errors.Is(err, phone.ErrFormUnread) {
-						t.Fatalf("form %d again gives %s, %v", i, id, err)
-					}
-				}
-				must(p.Write(s.now, doseOnForm("")))
-			}
-			must(s.startFirstOn(disk).Write(s.now, doseOnForm("new")))
-		})
+// writeForms gives the first phone some forms, and fails if it refuses one.
+func (s *site) writeForms(name string, n int) {
+	s.t.Helper()
+	for i := range n {
+		if _, err := s.phones[0].Write(s.now, doseOnForm(fmt.Sprint(name, i))); err != nil {
+			s.t.Fatalf("form %d of %q: %v", i, name, err)
+		}
 	}
+}
+
+func (s *site) expectFormsUnread(name string, from, to int) {
+	s.t.Helper()
+	for i := from; i < to; i++ {
+		if id, err := s.phones[0].Write(s.now, doseOnForm(fmt.Sprint(name, i))); !errors.Is(err, phone.ErrFormUnread) {
+			s.t.Fatalf("form %d of %q again gives %s, %v", i, name, id, err)
+		}
+	}
+}
+
+func TestAPhoneWithAnUnreadBacklogRecordsNoneOfItTwiceAndTakesNewForms(t *testing.T) {
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(1, phone.Config{FormsOutliveBoots: true})[0]
+	then := disk.Clone()
+	s.writeForms("backlog", 4000)
+	for start := range 2 {
+		s.startFirstOn(readUpTo(then, disk))
+		s.expectFormsUnread("backlog", 0, 4000)
+		s.writeForms(fmt.Sprint("start ", start, ":"), 100)
+	}
+}
+
+func vitalBytes(disk store.Store) (bytes int) {
+	for key, size := range disk.List() {
+		if phone.Vital(key) {
+			bytes += size
+		}
+	}
+	return bytes
+}
+
+func TestTheMarksOfABacklogGoWithIt(t *testing.T) {
+	const remembered, most = 512, 3000
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(4, phone.Config{FormsOutliveBoots: true})[0]
+	then := disk.Clone()
+	s.writeForms("backlog", 3500)
+	s.run(time.Minute)
+	s.expectAllSafe()
+	if bytes := vitalBytes(disk); bytes > most {
+		t.Errorf("%d bytes are vital", bytes)
+	}
+	s.startFirstOn(readUpTo(then, disk))
+	s.expectFormsUnread("backlog", 3500-remembered, 3500)
+	s.writeForms("new", 100)
+}
+
+func TestMarksDoNotPileUpWhileAFileStaysUnread(t *testing.T) {
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(4, phone.Config{FormsOutliveBoots: true})[0]
+	bad := partlyRead{disk.Clone(), disk}
+	var first int
+	for start := range 4 {
+		s.connect(s.startFirstOn(bad))
+		s.writeForms(fmt.Sprint("start ", start, ":"), 600)
+		s.run(10 * time.Second)
+		s.expectAllSafe()
+		first = cmp.Or(first, vitalBytes(disk))
+	}
+	if last := vitalBytes(disk); last > first+100 { // the list of starts is longer
+		t.Errorf("%d bytes were vital, and now %d", first, last)
+	}
+}
+
+// upgradedWithAnUnreadForm has an earlier release, which made no marks, take a form that the next start cannot read.
+func upgradedWithAnUnreadForm(t *testing.T) (s *site, start func() *phone.Phone, first event.ID) {
+	s = newSite(t, server.Config{})
+	disk := s.enrolOnDisks(1, phone.Config{})[0]
+	then := disk.Clone()
+	first = must(s.phones[0].Write(s.now, doseOnForm("old")))
+	return s, func() *phone.Phone { return s.startFirstOn(readUpTo(then, disk)) }, first
+}
+
+func TestAPhoneThatIsUpgradedWithAnUnreadFileTakesNewFormsOnceEach(t *testing.T) {
+	s, start, _ := upgradedWithAnUnreadForm(t)
+	for n := range 2 {
+		warnings := start().Drain(s.now).Warnings
+		if !slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, "recorded twice") }) {
+			t.Errorf("the warnings are %q", warnings)
+		}
+		s.expectFormsUnread("start 0:", 0, 100*n)
+		s.writeForms(fmt.Sprint("start ", n, ":"), 100)
+	}
+}
+
+func TestAnUnreadFormOfAnEarlierReleaseCountsOnce(t *testing.T) {
+	s, start, first := upgradedWithAnUnreadForm(t)
+	again, err := start().Write(s.now, doseOnForm("old"))
+	knownbug.Expect(t, "N351", err != nil || again == first, "the form is recorded as %s, and again as %s", first, again)
 }
 
 func TestStartsInARowWithReadErrorsDoNotMakeAPhoneACopy(t *testing.T) {
