@@ -76,11 +76,17 @@ func (l *leader) countsOnlyWhatWaits(inHistory map[event.ID]bool) error {
 	return nil
 }
 
-// withheldByForgers is the positions of the runs that a revocation excludes, on phones that forge.
+// withheldByForgers is the positions of the runs that a revocation excludes, on phones that forge. One whose own
+// enrolment is void never hears of the revocation, so its forgeries count though it has not set them aside.
 func (w *World) withheldByForgers() (set event.Spans) {
 	for _, d := range w.living() {
 		for _, it := range d.app.engine.RunStore().Withheld() {
 			if d.disk.truth.Forges {
+				set = set.Union(event.Spans{it.Span})
+			}
+		}
+		for _, it := range d.app.engine.RunStore().Items() {
+			if w.library.forged[it.Seal] {
 				set = set.Union(event.Spans{it.Span})
 			}
 		}
