@@ -168,6 +168,9 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 			p.noteDamage(unmarkedForms)
 		}
 	}
+	for _, line := range st.Damage() {
+		p.out.Warnings = append(p.out.Warnings, "this phone's store is damaged, so writes that no server had may be lost: "+line)
+	}
 	p.purging = purging
 	p.directory = directory.Open(st)
 	p.checkpoints = checkpoint.Open(st)
