@@ -35,6 +35,7 @@ type device struct {
 	heardBy  *leader
 	imaged   *client // the boot in which it was last backed up; a copy of that looks like its next boot
 	lastForm event.Write
+	forged   event.Spans
 	file     *handoverFile // saved, and not yet sent
 	follower *follower     // nil until its app is opened
 	// heardAsImagedBy is the server that has admitted it in that boot, and in no later one.

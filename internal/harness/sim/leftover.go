@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
 )
@@ -67,7 +68,7 @@ func (l *leader) countsOnlyWhatWaits(inHistory map[event.ID]bool) error {
 			return nil
 		}
 	}
-	forged := w.withheldByForgers().Intersect(void).Len() // a forgery may be all that is left to say which events those had
+	forged := w.withheldByForgers(l.core.Roster()).Intersect(void).Len() // a forgery may be all that is left to say which events those had
 	for _, exception := range status.Except {
 		if count, _, ok := strings.Cut(exception, " entries that a revoked server stamped"); ok && must(strconv.Atoi(count)) > forged {
 			return fmt.Errorf("%w: the history has every void event, and excepts %s", check.ErrWaited, exception)
@@ -76,17 +77,17 @@ func (l *leader) countsOnlyWhatWaits(inHistory map[event.ID]bool) error {
 	return nil
 }
 
-// withheldByForgers is the positions of the runs that a revocation excludes, on phones that forge. One whose own
-// enrolment is void never hears of the revocation, so its forgeries count though it has not set them aside.
-func (w *World) withheldByForgers() (set event.Spans) {
+// withheldByForgers is the positions of the runs that a revocation excludes, on phones that forge. One that is itself
+// shut out has deleted its runs, and all that it could give of those was the forgery.
+func (w *World) withheldByForgers(known *roster.Roster) (set event.Spans) {
+	for _, d := range w.phones {
+		if m, listed := known.Member(d.id); !listed || m.Revoked {
+			set = set.Union(d.forged)
+		}
+	}
 	for _, d := range w.living() {
 		for _, it := range d.app.engine.RunStore().Withheld() {
 			if d.disk.truth.Forges {
-				set = set.Union(event.Spans{it.Span})
-			}
-		}
-		for _, it := range d.app.engine.RunStore().Items() {
-			if w.library.forged[it.Seal] {
 				set = set.Union(event.Spans{it.Span})
 			}
 		}

@@ -164,6 +164,7 @@ func (d *device) forge(line) {
 			entries[0].Body = []byte(`{"forged":true}`)
 			forged := run.Signer{Term: it.Signer, Secret: must(trust.NewSecret(w.keys))}.Seal(entries, run.Page, codec.Best)
 			w.library.forged[forged.Seal.ID()] = true
+			d.forged = d.forged.Union(event.Spans{forged.Seal.Span()})
 			w.harmed = true
 			d.disk.truth.Forges = true
 			w.choosy = true
