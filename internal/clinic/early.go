@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -48,22 +49,23 @@ func (p *Patient) KnownSince(since int64) {
 	}
 }
 
-// dosesThatMayHaveStrayed gives, by drug, the time of the last dose that names no order and was counted against an old order
-// for one dose. If that order's own dose is among those that are not here, this one is another order's.
+// dosesThatMayHaveStrayed gives the time of the last dose that names no order, for each drug of which one such was counted
+// against an old order for one dose. If that order's own dose is not here, each dose since is counted one order too soon.
 func (p *Patient) dosesThatMayHaveStrayed(old map[event.ID]bool) map[string]int64 {
-	single := map[event.ID]string{}
+	single := map[event.ID]bool{}
 	for i := range p.Orders {
-		if o := &p.Orders[i]; old[o.ID] && !o.Repeats() {
-			single[o.ID] = drugKey(o.Drug)
-		}
+		o := &p.Orders[i]
+		single[o.ID] = old[o.ID] && !o.Repeats()
 	}
-	last := map[string]int64{}
+	last, strayed := map[string]int64{}, map[string]bool{}
 	for i := range p.Doses {
-		d := &p.Doses[i]
-		if drug, counted := single[d.Order]; counted && d.record.Ref("order") != d.Order {
+		if d := &p.Doses[i]; d.record.Ref("order") == (event.ID{}) {
+			drug := drugKey(d.Drug)
 			last[drug] = max(last[drug], d.At)
+			strayed[drug] = strayed[drug] || single[d.Order]
 		}
 	}
+	maps.DeleteFunc(last, func(drug string, _ int64) bool { return !strayed[drug] })
 	return last
 }
 

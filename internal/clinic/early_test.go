@@ -29,6 +29,22 @@ func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
 	}
 }
 
+func TestEachLaterDoseMayHaveStrayedOnceOneHas(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P", "drug_order", `{"drug":"morphine"}`)
+	s.Write(0, "P", "drug_dose", "")
+	s.Now = s.Now.Add(6 * time.Hour)
+	for range 3 {
+		s.Write(0, "P", "drug_order", `{"drug":"morphine"}`)
+		s.Write(0, "P", "drug_dose", `{"drug":"morphine"}`)
+		s.Now = s.Now.Add(time.Hour)
+	}
+	p := patient(t, s, "P")
+	if p.KnownSince(s.Now.Add(-4 * time.Hour).UnixMilli()); len(p.Due) > 0 {
+		t.Errorf("%v is due", p.Due)
+	}
+}
+
 func TestADoseThatNamesNoOrderIsNotLeftToAnOldOrderWhoseOwnDoseIsMissing(t *testing.T) {
 	for named, due := range map[bool]int{false: 0, true: 1} {
 		s := clinictest.New()

@@ -11,6 +11,8 @@
 **A second fault.** That fix passed its test, and did nothing on a real server. The API takes the timeline out of the patient before it narrows an early chart, and the rule read the orders from there.
 So half of N1's fix, for a drug that was ordered earlier, had never worked through the API either. The patient now keeps its orders' records itself.
 
-**Tests.** `TestADoseThatNamesNoOrderIsNotLeftToAnOldOrderWhoseOwnDoseIsMissing`, and `TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo` through the API.
+**A third,** from the next tester: with one more order and dose, each dose was counted one order too soon, and only the first was doubted. Now every later dose that names no order is.
+
+**Tests.** `TestEachLaterDoseMayHaveStrayedOnceOneHas`, `TestADoseThatNamesNoOrderIsNotLeftToAnOldOrderWhoseOwnDoseIsMissing`, and `TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo` through the API.
 
 **Cost.** More orders show no due time on an early chart.
