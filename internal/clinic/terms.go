@@ -21,6 +21,26 @@ func (r *Record) dated() bool { return r.byOutsider() && len(r.entry.Seen.Essent
 // resent reports whether the record is an outside system's that servers of more than one term have stamped.
 func (r *Record) resent() bool { return len(r.entry.SeenAgain) > 0 }
 
+// skipsItsTerm reports whether an outside write is not known to follow the entry before it in its own term, as a resent
+// one may not be once it is imported.
+func (r *Record) skipsItsTerm() bool {
+	if !r.dated() {
+		return false
+	}
+	before := r.place()
+	_, accepted := r.entry.VoidStamp()
+	if before.Seq <= 1 || accepted {
+		return false
+	}
+	before.Seq--
+	return !r.entry.Seen.Essential.Has(before)
+}
+
+// inTurnWith reports whether one server's stamps put two records in order.
+func (r *Record) inTurnWith(other *Record) bool {
+	return r.place().Term == other.place().Term && !r.resent() && (!r.skipsItsTerm() || r.place().Before(other.place()))
+}
+
 // strangerTo reports whether an undated outside write's server had not heard of the term of one that is listed before it.
 func (r *Record) strangerTo(other *Record) bool {
 	return slices.Contains(r.unheard, other.place().Term)
@@ -38,7 +58,7 @@ func (r *Record) followsOutsider(other *Record) bool {
 func (k knowledge) mayPrecede(r, other *Record) bool {
 	term := other.place().Term
 	switch {
-	case r == other || term == r.place().Term && !r.resent() || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
+	case r == other || r.inTurnWith(other) || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
 		return false
 	case k.saw(r, other) || r.doneEarlier() || other.doneEarlier():
 		return false
@@ -71,7 +91,7 @@ func (k knowledge) inDoubt(ordered history, facts ...func(*Record) string) histo
 }
 
 func (h history) inOneTerm() bool {
-	return !slices.ContainsFunc(h, func(r *Record) bool { return r.place().Term != h[0].place().Term || r.resent() })
+	return !slices.ContainsFunc(h, func(r *Record) bool { return r.place().Term != h[0].place().Term || r.resent() || r.skipsItsTerm() })
 }
 
 const twoServers = "Two servers took these, so it is not certain which is the later"

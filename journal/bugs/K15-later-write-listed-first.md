@@ -28,7 +28,7 @@ Where A has no phones it could refuse every API write, but that would break prom
 **That resend could also undo a later write in silence,** as a review of this proof showed. If the older leader had meanwhile taken a red triage, the green that was sent again followed it there, and replaced it.
 A write with several stamps is now taken to follow another only if the server of each stamp knew of that. Otherwise the chart has an alert: `TestAWriteThatIsSentAgainToAnOlderLeaderUndoesNoLaterOneInSilence`.
 An ordinary failover has none (`TestAWriteThatIsSentAgainAfterAFailoverStillReplacesTheOneBefore`), unless the new server has heard of neither write. Stored charts cannot gain one, since 0.5.0's writes do not say what was known.
-An export has only the first stamp's `seen`, so a site that imports one loses that alert: [N272](N272-export-lacks-a-second-stamps-seen.md).
+An export at first had only the first stamp's `seen`, so a site that imported one lost that alert: [N272](N272-export-lacks-a-second-stamps-seen.md).
 
 **What is left.** Clocks still decide for a record over eight terms or 32 readings back. An event has room to name only so many terms, and a long chart is folded from its latest readings. So they do for stored API writes in terms of 0.3.0, or of two leaders of which the newer had heard of the older, since nothing stored says more.
 

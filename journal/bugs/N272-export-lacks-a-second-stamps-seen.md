@@ -1,11 +1,15 @@
 # N272. An export loses the dispute of an API write that was sent again to an older leader
 
-**Found by** a review of the last fix of [K15](K15-later-write-listed-first.md). **Open.** No fix has been tried.
+**Found by** a review of the last fix of [K15](K15-later-write-listed-first.md). **Fixed.**
 
-**It shows** if a safe API write was sent again to an older leader that had taken a later one. The site has an alert. One that imports its export has the older value current, with none.
+**It showed** if a safe API write was sent again to an older leader that had taken a later one. The site had an alert. One that imported its export had the older value current, with none.
 
-**Cause.** The alert rests on what the server of the second stamp knew. A chart is read with its second stamps, but an export streams the history, and writes each line before it comes to them.
+**Cause.** The alert rests on what the server of the second stamp knew. A chart is read with its second stamps, but an export streamed the history, and wrote each line before it came to them.
 
-**What would fix it.** The view could read the pages that have second stamps of API writes first, as it does for moved entries, and a line could give their `seen`.
+**Fix.** A page's share of the history reads the pages that have its API writes' later stamps, and a line gives their `seen` as `seen_again`. An import stamps the write once, as following only what every one of its servers knew.
 
-**Test.** `TestTheHistoryThatIsExportedKeepsTheDisputeOfAWriteThatWasSentAgain` is expected to fail.
+That was enough for a triage, but not for vitals, whose order was never doubted within one term. It now is where an API write does not name the position before its own, which a server's own stamp always does. A new term for each such line would have cost a second each, and a failover can leave hundreds.
+
+**Tests.** `TestTheHistoryThatIsExportedKeepsTheDisputeOfAWriteThatWasSentAgain`, `TestTheDisputeOfAWriteThatWasSentAgainOutlastsMovesToOtherSites`.
+
+**Cost.** An export reads those pages again. Imported API vitals can gain an `order` alert against a reading that is listed just before them and that their server had not known, such as one that was stamped late.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -122,10 +123,48 @@ func (v *View) stretch(s *decodedPage, moved []event.Entry) ([]*event.Entry, err
 		}
 	}
 	history = append(history, event.Pointers(moved)...)
+	if err == nil && len(v.order.Seconds) > 0 {
+		err = v.noteResent(history)
+	}
 	if v.Sure && len(v.order.Unplaced) > 0 {
 		history = slices.DeleteFunc(history, func(e *event.Entry) bool { return !v.order.Placed(e) })
 	}
 	return history, err
+}
+
+// noteResent gives each outside write that has later stamps what their servers had known. Those may be in any page.
+func (v *View) noteResent(history []*event.Entry) error {
+	var resent []event.Entry
+	var places []int
+	var later []event.Position
+	for i, e := range history {
+		if again := v.order.Again[e.Position]; e.ID.Phone == 0 && again != nil {
+			resent, places, later = append(resent, *e), append(places, i), append(later, again...)
+		}
+	}
+	var seconds []event.Entry
+	err := v.each(v.pagesOf(slices.Values(later)), func(e *event.Entry) {
+		if v.order.Seconds[e.Position] {
+			seconds = append(seconds, *e)
+		}
+	})
+	v.order.NoteResent(resent, seconds)
+	for n, i := range places {
+		history[i] = &resent[n]
+	}
+	return err
+}
+
+// pagesOf is the pages that have some known positions, in order.
+func (v *View) pagesOf(positions iter.Seq[event.Position]) (decodedPages []*decodedPage) {
+	pages := map[int]bool{}
+	for at := range positions {
+		pages[v.find(at.Page())] = true
+	}
+	for _, i := range slices.Sorted(maps.Keys(pages)) {
+		decodedPages = append(decodedPages, v.decodedPages[i])
+	}
+	return decodedPages
 }
 
 // History visits each event whose body is held, once, in order.
@@ -148,15 +187,7 @@ func (v *View) History(visit func(*event.Entry) error) error {
 
 // moved is the held entries that are out of position order, in history order.
 func (v *View) moved() (moved []event.Entry, err error) {
-	pages := map[int]bool{}
-	for at := range v.order.Moves {
-		pages[v.find(at.Page())] = true
-	}
-	var decodedPages []*decodedPage
-	for _, i := range slices.Sorted(maps.Keys(pages)) {
-		decodedPages = append(decodedPages, v.decodedPages[i])
-	}
-	err = v.each(decodedPages, func(e *event.Entry) {
+	err = v.each(v.pagesOf(maps.Keys(v.order.Moves)), func(e *event.Entry) {
 		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {
 			moved = append(moved, *e)
 		}

@@ -139,5 +139,7 @@ func TestTheHistoryThatIsExportedKeepsTheDisputeOfAWriteThatWasSentAgain(t *test
 		return nil
 	}))
 	p := must(clinic.Site{Read: func(event.Entity) ([]event.Entry, error) { return exported, nil }}.Patient("P-1"))
-	knownbug.Expect(t, "N272", len(p.Alerts) == 1, "the triage is %s, with no alert", p.Triage.Category)
+	if len(p.Alerts) != 1 {
+		t.Errorf("the triage is %s, with the alerts %+v", p.Triage.Category, p.Alerts)
+	}
 }

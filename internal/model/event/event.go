@@ -94,7 +94,7 @@ type Entry struct {
 	Essential bool     // the kind was an essential one when the entry was stamped
 	// Again is the event's later stamps, in order. It is not stored: an entry gets it when it is put in history order.
 	Again []Position
-	// SeenAgain is, for an outside write in a chart's history, the Seen of each of those stamps. Any of its stamps may
+	// SeenAgain is, for an outside write in history order, the Seen of each of those stamps. Any of its stamps may
 	// be the one that was made first.
 	SeenAgain []Seen
 	// Moved is where the entry is listed, if that is before a later event of its phone. It is not stored either.

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue"
 )
 
@@ -60,9 +61,57 @@ func TestImportedOutsideWritesReplaceOnlyThoseThatTheyFollowed(t *testing.T) {
 
 	s = newSite(t, 3, server.Config{})
 	s.triageFromOutside("red")
-	export := outsideTriage(1, 1, "yellow", "") + outsideTriage(1, 2, "green", "")
-	survey := must(rescue.SurveyOf(strings.NewReader(export)))
+	file := outsideTriage(1, 1, "yellow", "") + outsideTriage(1, 2, "green", "")
+	survey := must(rescue.SurveyOf(strings.NewReader(file)))
 	survey.SamePatients = true
-	must(rescue.Import(t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute))
+	must(rescue.Import(t.Context(), s.api.host, survey, strings.NewReader(file), time.Minute))
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, redInDispute)
+}
+
+// stampedTwice is an export of two outside writes. The second has another stamp, and so may the first.
+func stampedTwice(kind string, bodies [2]string, secondServerKnewFirst bool) (file string) {
+	for i, body := range bodies {
+		seq := uint32(i + 1)
+		upTo := func(term event.Term) event.Seen {
+			return event.Seen{Essential: event.Spans{{Term: term, From: 1, To: seq}}}
+		}
+		now := time.Now().Unix()
+		first, second := event.NewTerm(1, 0), event.NewTerm(2, 0)
+		e := event.Entry{Position: event.Position{Term: first, Seq: seq}, Stamped: now}
+		e.Event = event.Event{
+			ID: event.ID{Boot: uint64(seq), Counter: 1}, Time: now * 1000, Kind: kind, Body: []byte(body), Seen: upTo(first),
+			Entities: []event.Entity{{Type: "patient", Key: "P-1"}},
+		}
+		if i == 1 || secondServerKnewFirst {
+			e.Again, e.SeenAgain = []event.Position{{Term: second, Seq: seq}}, []event.Seen{upTo(second)}
+		}
+		file += string(export.AppendLine(nil, &e, export.Author{}))
+	}
+	return file
+}
+
+func TestTheDisputeOfAWriteThatWasSentAgainOutlastsMovesToOtherSites(t *testing.T) {
+	for kind, bodies := range map[string][2]string{
+		"triage": {`{"category":"red"}`, `{"category":"green"}`},
+		"vitals": {`{"systolic":70}`, `{"systolic":125}`},
+	} {
+		for knew, alerts := range map[bool]string{false: "1", true: "0"} {
+			t.Run(fmt.Sprint(kind, " ", knew), func(t *testing.T) {
+				t.Parallel()
+				file := stampedTwice(kind, bodies, knew)
+				for range 2 {
+					s := newSite(t, 3, server.Config{})
+					s.importLines(file)
+					s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, fields{"patient.alerts.#": alerts})
+					file = ""
+					check(s.api.do(t.Context(), func(srv *server.Server) {
+						check(srv.Snapshot().History(func(e *event.Entry) error {
+							file += string(export.AppendLine(nil, e, export.Author{}))
+							return nil
+						}))
+					}))
+				}
+			})
+		}
+	}
 }

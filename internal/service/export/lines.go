@@ -59,6 +59,13 @@ func AppendLine(b []byte, e *event.Entry, author Author) []byte {
 		}
 		b[len(b)-1] = ']'
 	}
+	if len(e.SeenAgain) > 0 {
+		b = append(b, `,"seen_again":[`...)
+		for _, seen := range e.SeenAgain {
+			b = append(appendSeen(b, seen), ',')
+		}
+		b[len(b)-1] = ']'
+	}
 	if former, had := e.Former(); had {
 		b = jsontext.AppendPosition(append(b, `,"formerly_at":`...), former)
 	}

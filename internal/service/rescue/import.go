@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/moved"
 )
 
 // An import goes in small batches, so that live writes are not held up, and runs only a little ahead of its copies.
@@ -83,7 +84,7 @@ func (im *importer) checkPhones(ctx context.Context) error {
 
 // stamp imports a batch, then waits until no more than some events are unsafe.
 func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error {
-	for moved := time.Now(); ; wake.After(ctx, pollEvery) {
+	for progressed := time.Now(); ; wake.After(ctx, pollEvery) {
 		before := len(batch) + im.unsafe.Len()
 		var refused error
 		if err := im.site.Do(ctx, func(s *server.Server) {
@@ -100,8 +101,8 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 		case len(batch) == 0 && left <= allowed:
 			return nil
 		case left < before:
-			moved = time.Now()
-		case time.Since(moved) > im.patience:
+			progressed = time.Now()
+		case time.Since(progressed) > im.patience:
 			return fmt.Errorf("only the first %d events are on the server, and %d of them are not safe: fewer than %d phones are awake "+
 				"and have room; wake or enrol more, and run the import again", im.events, im.unsafe.Len(), event.SafeCopies)
 		}
@@ -181,6 +182,11 @@ func (im *importer) seenHere(s *server.Server, line Line, own func(event.Term) b
 		essential = [][2]event.Position{{{Term: line.Position.Term, Seq: 1}, line.Position}}
 	}
 	here := event.Seen{All: im.places.restate(line, line.seen.All, own), Essential: im.places.restate(line, essential, own)}
+	if outside {
+		for _, again := range line.seenAgain { // it has one stamp here, and follows only what the server of each knew
+			here.Essential = moved.WithRoom(nil, here.Essential.Intersect(im.places.restate(line, again.Essential, own))...)
+		}
+	}
 	if outside && len(essential) > 0 && len(here.Essential) == 0 {
 		here.Essential = s.FollowingNone()
 	}

@@ -59,14 +59,15 @@ type Line struct {
 	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
 	ForReview bool
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
-	Flagged bool
-	Ward    string    // its author's first
-	Copied  bool      // its author has been on more than one device
-	after   *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
-	seen    seen
-	again   []event.Position // its later stamps
-	former  event.Position   // where it was, if its site took it in again over a lost page
-	seenAll bool             // the export does not say what was seen
+	Flagged   bool
+	Ward      string    // its author's first
+	Copied    bool      // its author has been on more than one device
+	after     *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
+	seen      seen
+	again     []event.Position // its later stamps
+	seenAgain []seen           // at those, if it is an outside write
+	former    event.Position   // where it was, if its site took it in again over a lost page
+	seenAll   bool             // the export does not say what was seen
 }
 
 // link is the After that a line's event gets. Only a site that has its phone can follow that phone's earlier starts.
@@ -111,6 +112,7 @@ func parseLine(raw lines.Line) (Line, error) {
 		Stamped   int64
 		Seen      *seen
 		Again     []event.Position `json:"stamped_again_at"`
+		SeenAgain []seen           `json:"seen_again"`
 		Former    event.Position   `json:"formerly_at"`
 		ForReview bool             `json:"for_review"`
 		Author    string
@@ -126,6 +128,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
 	line.Stamped = in.Stamped / 1000
 	line.again = in.Again
+	line.seenAgain = in.SeenAgain
 	line.former = in.Former
 	line.after = in.After
 	line.ForReview = in.ForReview
