@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/model/event"
@@ -28,6 +29,7 @@ type Allowance struct {
 	spent    int
 	abridged map[event.Entity]*abridger // the chains that lost any entry
 	amended  amendedIDs                 // known only to a second reading
+	dosed    []event.Entity             // likewise: the chains whose doses a fold of a few kinds needs
 }
 
 // Within gives a site for one fold, which reads its chains within an allowance.
@@ -44,6 +46,9 @@ func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
 	chain := newAbridger(entity, a.need, a.spent)
 	chain.zone = a.zone
 	chain.amended = a.amended
+	if slices.Contains(a.dosed, entity) {
+		chain.need.Kinds = append(slices.Clone(a.need.Kinds), KindDose)
+	}
 	entries, err := a.read(entity, chain.thin)
 	weight := 0
 	for i := range entries {

@@ -22,7 +22,7 @@ func (a amendedIDs) readingsIn(h history) (n int) {
 // family reads a patient's chains, and every chain that a merge or a split ties to them, even one that was undone.
 func (s Site) family(key string) (*family, error) {
 	a := s.allowance
-	if a == nil || a.need.Kinds != nil {
+	if a == nil {
 		return s.readFamily(key)
 	}
 	spent := a.spent
@@ -30,11 +30,15 @@ func (s Site) family(key string) (*family, error) {
 	if err != nil || len(a.abridged) == 0 {
 		return f, err
 	}
-	named, lacksMoved := f.all.amended()
-	if !lacksMoved && named.readingsIn(f.all) <= readingsKept/2 {
+	if a.need.Kinds != nil {
+		if !a.wantDosesOfTags(f) {
+			return f, nil
+		}
+	} else if named, lacksMoved := f.all.amended(); lacksMoved || named.readingsIn(f.all) > readingsKept/2 {
+		a.amended = named
+	} else {
 		return f, nil
 	}
-	a.amended = named
 	a.spent = spent
 	for _, entity := range f.chains {
 		delete(a.abridged, entity)

@@ -22,7 +22,7 @@ func (w *passage) holdBackDischarges() (moved bool) {
 		switch {
 		case len(passed) == 0:
 		case registered && ended && !discharge.Died(): // an earlier stay, copied from paper
-		case registered && !discharge.Died() && mayEndEarlierStay(discharge, w.ordered[i-1], passed):
+		case registered && !discharge.Died() && (mayEndEarlierStay(discharge, w.ordered[i-1], passed) || w.mayEndOwnStay(i, passed)):
 			w.doubtful = append(w.doubtful, discharge)
 		default:
 			for _, r := range passed {
@@ -95,6 +95,24 @@ func mayEndEarlierStay(discharge, previous *Record, passed history) bool {
 		}
 	}
 	return false
+}
+
+// mayEndOwnStay is mayEndEarlierStay for the wristband of the discharge at an index. Another's discharge ended no stay of
+// this one, unless its author had them on one chart.
+func (w *passage) mayEndOwnStay(i int, passed history) bool {
+	discharge := w.ordered[i]
+	if w.ordered[i-1].Kind != KindDischarge {
+		return false
+	}
+	var previous *Record
+	registered := false
+	for _, r := range tail(w.ordered[:i], reach(len(w.ordered))) {
+		if r.band() == discharge.band() || r.Kind == KindDischarge && w.isAbout(r, discharge.band()) {
+			previous = r
+			registered = registered || r.Kind == KindRegister
+		}
+	}
+	return registered && mayEndEarlierStay(discharge, previous, passed)
 }
 
 // unsettled gives the doubtful discharges that no later change of place has been written knowing.

@@ -7,7 +7,7 @@ import (
 )
 
 // whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.
-// The last four do only on a tag.
+// The last four do only on a tag, whose doses are read too.
 var whereaboutsKinds = []string{
 	KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge,
 	KindTriage, KindOrder, KindTransfusion, KindSurgery,

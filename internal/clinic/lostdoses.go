@@ -9,16 +9,13 @@ import (
 // An order can outlive the pages that had its doses, and its own too, among the essentials or in a snapshot.
 // So it may have been carried out since the last dose that is here.
 
-// lastLoss is the latest written-off position that was a dose on one of a family's chains, or may have been.
+// lastLoss is the latest position of a dose that is missing from a family's chains, or of a written-off entry that may be one.
 func (s Site) lastLoss(f *family) (last event.Position) {
-	if len(s.WrittenOff) == 0 {
-		return last
-	}
 	var lost event.Spans
 	for _, chain := range f.chains {
 		if s.Cleared == nil {
 			lost = s.WrittenOff
-		} else {
+		} else if len(s.WrittenOff) > 0 {
 			lost = lost.Union(s.WrittenOff.Minus(s.Cleared(chain)))
 		}
 	}
@@ -26,7 +23,7 @@ func (s Site) lastLoss(f *family) (last event.Position) {
 		last = lost[len(lost)-1].Last()
 	}
 	for _, r := range f.all {
-		if r.Kind == KindDose && r.Missing && !r.Struck && s.WrittenOff.Has(r.Position) && last.Before(r.Position) {
+		if r.Kind == KindDose && r.Missing && !r.Struck && last.Before(r.Position) {
 			last = r.Position
 		}
 	}
@@ -35,7 +32,7 @@ func (s Site) lastLoss(f *family) (last event.Position) {
 
 // doubtLostDoses says nothing of when such an order is due, until it has a dose from after the loss.
 func (c *drugChart) doubtLostDoses(f *family) {
-	if len(f.writtenOff) == 0 {
+	if len(f.writtenOff) == 0 && f.lastLoss.Seq == 0 {
 		return
 	}
 	lastDose := map[event.ID]*Record{}
@@ -74,6 +71,6 @@ func (o *Order) leavesNoRoom(r *Record, lost event.Position) bool {
 // lostDoses raises those orders, since no board shows them as due. A loss after another dose is another alert.
 func (in *inbox) lostDoses(drugs *drugChart) {
 	for _, known := range drugs.doubted {
-		in.raise(AlertLost, "Doses of this order may be among the records that were lost. Find out when it was last given", known, (*Record).Describe)
+		in.raise(AlertLost, "Doses of this order may be among records that are missing. Find out when it was last given", known, (*Record).Describe)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -112,6 +111,14 @@ func TestAnOrderWhoseDoseIsMissingIsNotSaidToBeDueBeforeAWriteOff(t *testing.T) 
 	s := clinictest.New()
 	s.Write(1, "P", "drug_order", `{"drug":"insulin"}`)
 	s.Write(1, "P", "drug_dose", "")
-	p := patient(t, s, "P")
-	knownbug.Expect(t, "N315", len(p.Due) == 0, "%v is due", p.Due)
+	s.Write(1, "Q", "drug_order", `{"drug":"insulin"}`)
+	s.Write(1, "Q", "note", "")
+	expect := func(what, key string, due int, alerts ...string) {
+		p := patient(t, s, key)
+		equal(t, what, []any{len(p.Due), p.Orders[0].DosesUnknown, openKinds(p.Alerts)}, []any{due, alerts != nil, alerts})
+	}
+	expect("its dose is missing", "P", 0, "lost")
+	expect("only a note is", "Q", 1)
+	s.Entries[1].Body = []byte(`{"drug":"morphine"}`)
+	expect("it has come, and was of another drug", "P", 1)
 }

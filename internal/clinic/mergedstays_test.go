@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestMergingADischargedDuplicateLeavesAReturnedPatientInCare(t *testing.T) {
@@ -214,5 +213,9 @@ func TestAMergeSettlesNoDischargeThatCouldEndEitherStay(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 2*time.Hour))
 	equal(t, "before the merge", alertKinds(patient(t, s, "P")), []string{"place"})
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
-	knownbug.Expect(t, "N317", patient(t, s, "P").InCare(), "the patient is discharged, with no alert")
+	p := patient(t, s, "P")
+	equal(t, "after it", []any{p.InCare(), openKinds(p.Alerts)}, []any{true, []string{"place"}})
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	p = patient(t, s, "P")
+	equal(t, "once it is settled", []any{p.InCare(), len(p.Alerts)}, []any{false, 0})
 }

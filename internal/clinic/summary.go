@@ -162,7 +162,6 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		in.guessedReturn(p.passage())
 	} else if sum.Discharged != OutcomeDied {
 		in.treatedOnTag(p, &sum)
-		in.dosedOnTag(p)
 		in.passedOverReturn(p.passage())
 	}
 	in.doubleDoses(k, drugs)

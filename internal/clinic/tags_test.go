@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -56,15 +55,12 @@ func TestCorrectingATagsTriageEndsNoStayThatHasOtherCare(t *testing.T) {
 }
 
 func TestAMergeTakesNoTagOffTheBoardsWithoutAWord(t *testing.T) {
-	for name, c := range map[string]struct {
-		kind, discharge string
-		inCare          bool
-	}{
-		"the last stay is closed with its time": {"triage", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, true},
-		"it is closed with no time":             {"triage", `{"outcome":"home"}`, true},
-		"it is closed with a time just before":  {"triage", `{"outcome":"home","at":"2026-03-04T00:00:00Z"}`, true},
-		"the tag has only a transfusion":        {"transfusion", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, true},
-		"the tag has only a dose":               {"drug_dose", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, false},
+	for name, c := range map[string]struct{ kind, discharge string }{
+		"the last stay is closed with its time": {"triage", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`},
+		"it is closed with no time":             {"triage", `{"outcome":"home"}`},
+		"it is closed with a time just before":  {"triage", `{"outcome":"home","at":"2026-03-04T00:00:00Z"}`},
+		"the tag has only a transfusion":        {"transfusion", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`},
+		"the tag has only a dose":               {"drug_dose", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`},
 	} {
 		s := admitted()
 		s.Now = s.Now.Add(3 * day)
@@ -72,7 +68,7 @@ func TestAMergeTakesNoTagOffTheBoardsWithoutAWord(t *testing.T) {
 		s.Write(1, "P", "discharge", "%s", c.discharge)
 		s.Write(2, "T P", "merge", `{"into":"P"}`)
 		p := patient(t, s, "P")
-		equal(t, name, []any{p.InCare() && p.InWard("w2"), openKinds(p.Alerts)}, []any{c.inCare, []string{"stay"}})
+		equal(t, name, []any{p.InCare() && p.InWard("w2"), openKinds(p.Alerts)}, []any{true, []string{"stay"}})
 		s.Write(2, "P", "register", `{"admit":true}`)
 		p = patient(t, s, "P")
 		equal(t, name+", and then registered", []any{p.InCare(), p.Orders[0].Lapsed, len(p.Alerts)}, []any{true, true, 0})
@@ -149,5 +145,13 @@ func TestAMergeLeavesOnTheBoardsATagThatHasOnlyDoses(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 	s.Write(2, "T", "drug_dose", `{"drug":"morphine"}`)
 	s.Write(2, "T P", "merge", `{"into":"P"}`)
-	knownbug.Expect(t, "N269", patient(t, s, "P").InCare(), "the patient is on no board, and only the chart has an alert")
+	expect := func(what string, want bool) *clinic.Patient {
+		brief, _ := site(s).Within(s.Thin, clinic.Whereabouts)
+		listed, _, err := brief.AnyInCare("P")
+		p := patient(t, s, "P")
+		equal(t, what, []any{err, listed, p.InCare() && p.InWard("w2")}, []any{nil, want, want})
+		return p
+	}
+	s.Write(2, "P", "acknowledge", `{"alert":%q}`, expect("merged", true).Alerts[0].ID)
+	expect("once somebody has looked", false)
 }

@@ -12,25 +12,15 @@ import (
 // or only a slip in the number. So a triage or an order stands in for an arrival, other treatment is raised, and a
 // reading or a note says nothing. A stay that staff have seen on the merged chart is never taken back by what they go on to write.
 
-// treatmentKinds are the records on a tag that can keep a patient on the boards.
+// treatmentKinds are the records on a tag that can keep a patient on the boards. Failing those, so can a dose.
 var treatmentKinds = []string{KindTriage, KindOrder, KindTransfusion, KindSurgery}
 
 // onTags gives the records of some kinds, struck ones too, that were written on a tag by someone who had not seen it merged
 // with a wristband that is none.
 func (p person) onTags(kinds ...string) (found history) {
-	merges := map[string]history{}
-	for _, merge := range tail(p.of(KindMerge), leastReach) {
-		from, into := merge.Merged()
-		merges[KeyOf(from)] = append(merges[KeyOf(from)], merge)
-		merges[KeyOf(into)] = append(merges[KeyOf(into)], merge)
-	}
-	if len(merges) == 0 {
+	placed, knewMerge := p.placedBands()
+	if placed == nil {
 		return nil
-	}
-	knewMerge := func(r *Record) bool { return slices.ContainsFunc(merges[r.band()], r.goesBy) }
-	placed := map[string]bool{}
-	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
-		placed[r.band()] = placed[r.band()] || !knewMerge(r)
 	}
 	k := p.knowledge()
 	known := slices.DeleteFunc(slices.Sorted(maps.Keys(placed)), func(band string) bool { return !placed[band] })
@@ -43,6 +33,25 @@ func (p person) onTags(kinds ...string) (found history) {
 		}
 	}
 	return tail(found, leastReach)
+}
+
+// placedBands marks the wristbands that are no tags, and tells whose authors had seen their own merged. It is nil if none is merged.
+func (p person) placedBands() (placed map[string]bool, knewMerge func(*Record) bool) {
+	merges := map[string]history{}
+	for _, merge := range tail(p.of(KindMerge), leastReach) {
+		from, into := merge.Merged()
+		merges[KeyOf(from)] = append(merges[KeyOf(from)], merge)
+		merges[KeyOf(into)] = append(merges[KeyOf(into)], merge)
+	}
+	if len(merges) == 0 {
+		return nil, nil
+	}
+	knewMerge = func(r *Record) bool { return slices.ContainsFunc(merges[r.band()], r.goesBy) }
+	placed = map[string]bool{}
+	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
+		placed[r.band()] = placed[r.band()] || !knewMerge(r)
+	}
+	return placed, knewMerge
 }
 
 func (r *Record) stops() bool { return r.Kind == KindOrder && r.Field("stop") != "" }
@@ -164,7 +173,15 @@ func (in *inbox) treatedOnTag(p person, sum *Summary) {
 		return
 	}
 	r := p.unaccounted(treatmentKinds...)
-	if r == nil || in.raiseUnaccounted(p, r).Acknowledged {
+	if r == nil {
+		r = p.unaccounted(KindDose)
+	}
+	if r == nil {
+		return
+	}
+	alert := in.raise(AlertStay, "Care under a wristband that was never registered may have been given after this patient left. If they are here, register them",
+		history{p.passage().changes.of(KindDischarge).last(), r}, (*Record).Describe)
+	if alert.Acknowledged {
 		return
 	}
 	if p.passage().changes.last().doneEarlier() && amidPaperwork(r, p.of(KindRegister, KindMove)) {
@@ -174,18 +191,6 @@ func (in *inbox) treatedOnTag(p person, sum *Summary) {
 	if ward := in.site.ward(r.ID); ward != "" {
 		sum.Claimed = append(sum.Claimed, ward)
 	}
-}
-
-// dosedOnTag is the same for a tag that has only doses. It keeps nobody on a board, since the folds that make those read none.
-func (in *inbox) dosedOnTag(p person) {
-	if r := p.unaccounted(KindDose); r != nil && p.unaccounted(treatmentKinds...) == nil {
-		in.raiseUnaccounted(p, r)
-	}
-}
-
-func (in *inbox) raiseUnaccounted(p person, r *Record) *Alert {
-	return in.raise(AlertStay, "Care under a wristband that was never registered may have been given after this patient left. If they are here, register them",
-		history{p.passage().changes.of(KindDischarge).last(), r}, (*Record).Describe)
 }
 
 // unaccounted gives the last record of some kinds on a tag, unless a discharge ended that care.

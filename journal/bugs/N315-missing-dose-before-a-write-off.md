@@ -1,9 +1,11 @@
-# N315. Until a gap is written off, an order whose dose is in it is still due on the boards
+# N315. Until a gap was written off, an order whose dose was in it was still due on the boards
 
-**Found by** a review of N236's fix, in the code. **Open.** The chart says that records are missing, and the API's early chart has `doses_unknown`.
+**Found by** a review of N236's fix, in the code.
 
-**Cause.** The fold doubts orders only for positions that are written off.
+**Cause.** The fold doubted orders only for positions that were written off.
 
-**No fix was tried.** Every rebuild has gaps for a while, so doubting those would raise `lost` across the site at each. The fold would have to be told when the wait is over, on phones too.
+**Fix.** A dose that an index names on the chart, and whose body is missing, counts as a loss from the start. The alert goes when the dose comes.
 
-**Test.** `TestAnOrderWhoseDoseIsMissingIsNotSaidToBeDueBeforeAWriteOff`, which is expected to fail.
+**Test.** `TestAnOrderWhoseDoseIsMissingIsNotSaidToBeDueBeforeAWriteOff`.
+
+**Cost.** In a rebuild, a chart has `lost` while it lacks a dose that is later than an open order's last.

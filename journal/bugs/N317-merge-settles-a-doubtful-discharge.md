@@ -1,11 +1,11 @@
-# N317. A merge can settle a discharge that could end either of two stays
+# N317. A merge could settle a discharge that could end either of two stays
 
-**Found by** drawn charts. **Open.** About 3 in 9,000 drawn merges took a patient with a stay of their own off the boards with no alert, and this is the one that was traced.
+**Found by** drawn charts. A backdated discharge had raised `place`, and a wristband was merged in that was discharged before it. The patient was then discharged, with no alert.
 
-**It shows** when a backdated discharge has raised `place`, and a wristband is merged in that was discharged before it. The patient is then discharged, with no alert.
+**Cause.** `mayEndEarlierStay` took the first stay to have ended already, by the other wristband's discharge.
 
-**Cause.** `mayEndEarlierStay` takes the first stay to have ended already, by the other wristband's discharge.
+**Fix.** After a discharge, it is asked again of the records of that wristband alone, with the discharges whose authors had it on their chart.
 
-**No fix was tried.**
+**Test.** `TestAMergeSettlesNoDischargeThatCouldEndEitherStay`.
 
-**Test.** `TestAMergeSettlesNoDischargeThatCouldEndEitherStay`, which is expected to fail.
+**Cost.** Such stored charts are back on a board, with `place`.

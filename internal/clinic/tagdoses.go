@@ -1,0 +1,28 @@
+package clinic
+
+import "slices"
+
+// A fold of a few kinds reads no doses, which are most of a long chart. One on a tag can keep a patient who has left on
+// the boards, so such a patient's family is read once more.
+
+// wantDosesOfTags has the next reading keep the doses that may be on a tag, and reports whether it could find any more.
+func (a *Allowance) wantDosesOfTags(f *family) (more bool) {
+	if len(f.chains) == 1 || slices.Contains(a.need.Kinds, KindDose) {
+		return false
+	}
+	split := len(f.all.of(KindSplit)) > 0 // so a tag's records may be in any chain
+	for _, p := range f.people {
+		placed, _ := p.placedBands()
+		isTag := func(key string) bool { return !placed[KeyOf(key)] }
+		if placed == nil || len(p.of(KindDischarge)) == 0 || !slices.ContainsFunc(p.keys, isTag) {
+			continue
+		}
+		for _, chain := range f.chains {
+			if a.chain(chain) != nil && (split || isTag(chain.Key)) && !slices.Contains(a.dosed, chain) {
+				a.dosed = append(a.dosed, chain)
+				more = true
+			}
+		}
+	}
+	return more
+}
