@@ -12,8 +12,8 @@ import (
 // another has revoked their token. Each names its token, so whichever server comes to know of both flags them.
 type Writers struct {
 	history     *history.History
-	signIns     map[event.Hash]string // the names of the browsers' tokens that are about to write
-	records     int                   // how many acts and sign-ins the roster had at the last look
+	signIns     map[event.Hash]roster.SignIn // the browsers that are about to write
+	records     int                          // how many acts and sign-ins the roster had at the last look
 	revocations []tokenRevocation
 }
 
@@ -25,26 +25,25 @@ type tokenRevocation struct {
 
 // NewWriters has judged nothing yet.
 func NewWriters(h *history.History) *Writers {
-	return &Writers{history: h, signIns: map[event.Hash]string{}}
+	return &Writers{history: h, signIns: map[event.Hash]roster.SignIn{}}
 }
 
 // NoteSignIn says that a token is a browser's.
-func (w *Writers) NoteSignIn(token event.Hash, name string) { w.signIns[token] = name }
+func (w *Writers) NoteSignIn(in roster.SignIn) { w.signIns[in.Hash] = in }
 
 // Unrecorded is what the roster needs before a token writes, or nil.
 func (w *Writers) Unrecorded(token event.Hash) *roster.SignIn {
 	r := w.history.Roster
-	name, signedIn := w.signIns[token]
-	if !signedIn || slices.ContainsFunc(r.SignIns(), func(in roster.SignIn) bool { return in.Hash == token }) {
+	in, signedIn := w.signIns[token]
+	if !signedIn || slices.ContainsFunc(r.SignIns(), func(had roster.SignIn) bool { return had.Hash == token }) {
 		return nil
 	}
-	in := &roster.SignIn{Hash: token, Name: name}
 	for _, act := range r.Acts() {
-		if act.SignsOut(name) {
+		if act.SignsOut(in.Name) {
 			in.Knew = in.Knew.Union(event.Spans{act.Record.Span()})
 		}
 	}
-	return in
+	return &in
 }
 
 // revocationsOn gives each act that ends a token, once for each token that it ends.
@@ -54,7 +53,7 @@ func revocationsOn(r *roster.Roster) (all []tokenRevocation) {
 			all = append(all, tokenRevocation{Act: act, tag: event.TagOf(token.Hash)})
 		}
 		for _, in := range r.SignIns() {
-			if act.SignsOut(in.Name) && !in.Knew.Has(act.Record) {
+			if in.EndedBy(act) {
 				all = append(all, tokenRevocation{Act: act, tag: event.TagOf(in.Hash)})
 			}
 		}

@@ -23,8 +23,8 @@ func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
 }
 
-// NoteSignIn says that a token which is about to write is a browser's, of some name.
-func (s *Server) NoteSignIn(token event.Hash, name string) { s.rebuild.writers.NoteSignIn(token, name) }
+// NoteSignIn says that a token which is about to write is a browser's.
+func (s *Server) NoteSignIn(in roster.SignIn) { s.rebuild.writers.NoteSignIn(in) }
 
 // recordSignIn lets any server hold a browser's writes to a sign-out that this one has not heard of.
 func (s *Server) recordSignIn(token event.Hash) error {

@@ -7,12 +7,18 @@ import (
 )
 
 // A SignIn says whose some writes are, though their token is a browser's and stays with its server. It gives no right.
-// Any sign-out of its name that its server did not know of has ended it.
 type SignIn struct {
 	_    struct{} `cbor:",toarray"`
 	Hash event.Hash
 	Name string
-	Knew Vector // those sign-outs' records
+	Knew Vector // the records of the sign-outs that its server knew of
+	// Made is when, in Unix milliseconds, if its server had no roster then. Otherwise it is zero.
+	Made int64
+}
+
+// EndedBy reports whether an act is a sign-out of its name that it is not known to have come after.
+func (in SignIn) EndedBy(act Act) bool {
+	return act.SignsOut(in.Name) && !in.Knew.Has(act.Record) && act.Change.SignedOut >= in.Made
 }
 
 // SignIns is those that have written. It is the roster's own list, to be read and not kept.

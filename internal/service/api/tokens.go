@@ -55,9 +55,18 @@ func (a *api) writer(r *http.Request) (token.Hash, error) {
 	secret := token.Presented(r)
 	hash := token.HashOf(secret)
 	if file, err := a.tokens.Check(secret); err == nil && file.SignIn {
-		return hash, a.peek(r.Context(), func(s *server.Server) { s.NoteSignIn(hash, file.Name) })
+		return hash, a.peek(r.Context(), func(s *server.Server) { s.NoteSignIn(signInOf(file, s.Time())) })
 	}
 	return hash, nil
+}
+
+// signInOf has the roster judge a browser's writes as control.FileStands judges its file, at the given time of the site's.
+func signInOf(file token.Token, now time.Time) roster.SignIn {
+	in := roster.SignIn{Hash: file.Hash, Name: file.Name}
+	if file.SignOuts == token.NoRoster {
+		in.Made = now.Add(-time.Since(file.Made)).UnixMilli()
+	}
+	return in
 }
 
 func (a *api) withRoster(ctx context.Context, f func(*roster.Roster, time.Time)) error {
