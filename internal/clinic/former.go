@@ -17,19 +17,31 @@ func (r *Record) place() event.Position {
 
 func (r *Record) returned() bool { return r.place() != r.Position }
 
-// inFormerPlaces moves each such record of a chain back.
+// inFormerPlaces moves each such record of a chain back, and with it those that were stamped late and had preceded it.
 func (h history) inFormerPlaces() history {
 	if !slices.ContainsFunc(h, (*Record).returned) {
 		return h
 	}
-	var returned, others history
-	for _, r := range h {
-		if r.returned() {
-			returned = append(returned, r)
+	listings := make([]event.Listing, len(h))
+	var stamped []*event.Listing
+	for i, r := range h {
+		if r.Position.Seq != 0 {
+			listings[i] = event.Listing{ID: r.ID, Time: r.entry.Time, Seen: r.entry.Seen, Position: r.Position, First: r.place(), Place: r.listed()}
+			stamped = append(stamped, &listings[i])
+		}
+	}
+	event.RestorePlaces(stamped)
+	var moving, others history
+	for i, r := range h {
+		if listings[i].Restored {
+			r.ahead = &listings[i].Place
+		}
+		if r.returned() || listings[i].Restored {
+			moving = append(moving, r)
 		} else {
 			others = append(others, r)
 		}
 	}
-	slices.SortFunc(returned, func(a, b *Record) int { return a.place().Compare(b.place()) })
-	return weave(others, returned)
+	slices.SortStableFunc(moving, func(a, b *Record) int { return a.listed().Compare(b.listed()) })
+	return weave(others, moving)
 }

@@ -10,14 +10,12 @@ import (
 // goes before that event.
 func (r *Record) listed() event.Place {
 	switch {
-	case r.returned() || r.entry == nil:
-		return event.PlaceAt(r.place())
 	case r.ahead != nil:
 		return *r.ahead
-	case r.entry.Moved != nil:
+	case r.entry != nil && r.entry.Moved != nil && !r.place().Before(r.entry.Moved.Position):
 		return *r.entry.Moved
 	}
-	return event.PlaceAt(r.Position)
+	return event.PlaceAt(r.place())
 }
 
 // noteListing has a chain's records keep their order when it is woven with others. An app is told the order of each
@@ -29,9 +27,7 @@ func (h history) noteListing() {
 			continue
 		}
 		if next != nil && next.listed().Compare(r.listed()) < 0 {
-			place := next.listed()
-			place.Rank = max(place.Rank, 1) - 1
-			r.ahead = &place
+			r.ahead = new(next.listed().JustBefore())
 		}
 		next = r
 	}

@@ -18,3 +18,6 @@ func PlaceAt(at Position) Place { return Place{Position: at, Rank: math.MaxUint6
 func (p Place) Compare(q Place) int {
 	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(p.Rank, q.Rank))
 }
+
+// JustBefore is a place with no other between it and this one.
+func (p Place) JustBefore() Place { return Place{Position: p.Position, Rank: max(p.Rank, 1) - 1} }

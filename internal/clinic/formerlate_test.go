@@ -1,0 +1,123 @@
+package clinic_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/core/order"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
+)
+
+// lateGreen has a phone write green and ward B, and then red and ward C. The first two are stamped last.
+// It gives the entries in the order of the history. Between the pairs the phone may restart.
+func lateGreen(restarts bool) *clinictest.Story {
+	s := clinictest.New()
+	s.Write(2, "P", "note", `{"text":"a"}`)
+	s.Write(1, "P", "triage", `{"category":"red"}`)
+	s.Write(1, "P", "move", `{"ward":"C"}`)
+	s.Write(1, "P", "triage", `{"category":"green"}`)
+	s.Write(1, "P", "move", `{"ward":"B"}`)
+	for n, i := range []int{3, 4, 1, 2} {
+		e := &s.Entries[i]
+		e.ID = event.ID{Phone: 1, Boot: 9, Counter: uint32(n + 1)}
+		e.Time = s.Now.Add(time.Duration(n) * time.Minute).UnixMilli()
+		if restarts && n >= 2 {
+			e.ID = event.ID{Phone: 1, Boot: 8, Counter: uint32(n - 1)}
+		}
+		e.Seen = event.Seen{}
+	}
+	if restarts {
+		s.Entries[1].After = s.Entries[4].ID
+	}
+	s.Entries = order.Arrange(s.Entries)
+	return s
+}
+
+// importAsNew loses the entries at some positions, and imports them in the order of the history, in a term of their own.
+func importAsNew(s *clinictest.Story, lost func(seq uint32) bool) {
+	seq := uint32(0)
+	for i := range s.Entries {
+		e := &s.Entries[i]
+		if e.Moved = nil; e.FirstPlace() == e.Position && lost(e.Position.Seq) {
+			seq++
+			e.After, e.Position = event.FormerlyAt(e.Position), event.Position{Term: event.NewTerm(1000, 0), Seq: seq}
+		}
+	}
+	slices.SortFunc(s.Entries, func(a, b event.Entry) int { return a.Position.Compare(b.Position) })
+	s.Entries = order.Arrange(s.Entries)
+}
+
+func timelineOf(s *clinictest.Story) (listed []event.ID) {
+	p, _ := clinic.Site{Read: s.Read}.Patient("P")
+	for _, r := range p.Timeline {
+		listed = append(listed, r.ID)
+	}
+	return listed
+}
+
+func TestARecordThatWasStampedLateKeepsItsPlaceOnceALostStretchIsImported(t *testing.T) {
+	for _, c := range []struct{ restarts, onApp bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		for from := uint32(1); from <= 5; from++ {
+			for to := from; to <= 5; to++ {
+				if c.restarts && from <= 2 && 2 <= to && to < 5 {
+					continue // the link is lost, and no import has both sides of it: see the last test
+				}
+				s := lateGreen(c.restarts)
+				want := timelineOf(s)
+				importAsNew(s, func(seq uint32) bool { return from <= seq && seq <= to })
+				for i := range s.Entries {
+					if c.onApp {
+						s.Entries[i].Moved = nil
+					}
+				}
+				if got := timelineOf(s); !slices.Equal(got, want) {
+					t.Errorf("%+v, with %d to %d lost: the order was %v and is %v", c, from, to, want, got)
+				}
+			}
+		}
+	}
+}
+
+func TestALateRecordPrecedesAnotherPhonesThoughItsSuccessorIsOnAnotherChart(t *testing.T) {
+	s := lateGreen(true)
+	want := []event.ID{s.Entries[1].ID, s.Entries[2].ID, {Phone: 3, Boot: 1, Counter: 1}}
+	s.Entries = s.Entries[1:]
+	s.Entries[2].Entities = []event.Entity{clinictest.Entity("Q")}
+	s.Entries[3].ID = want[2]
+	importAsNew(s, func(uint32) bool { return true })
+	if got := timelineOf(s); !slices.Equal(got, want) {
+		t.Errorf("the order was %v and is %v", want, got)
+	}
+}
+
+func TestChartsKeepTheirOrderIfALaterStretchIsImportedFirst(t *testing.T) {
+	for seed := range uint64(300) {
+		s, ward := clinictest.Draw(seed)
+		want := chartsOf(t, s, ward.Keys)
+		middle := s.Entries[len(s.Entries)/2].Position
+		for i := range s.Entries {
+			e := &s.Entries[i]
+			seq := uint32(i + 1)
+			if e.Position.Before(middle) {
+				seq += uint32(len(s.Entries))
+			}
+			e.After, e.Position = event.FormerlyAt(e.Position), event.Position{Term: event.NewTerm(1000, 0), Seq: seq}
+		}
+		slices.SortFunc(s.Entries, func(a, b event.Entry) int { return a.Position.Compare(b.Position) })
+		if !slices.Equal(chartsOf(t, s, ward.Keys), want) {
+			t.Errorf("seed %d: the charts have changed", seed)
+		}
+	}
+}
+
+func TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt(t *testing.T) {
+	s := lateGreen(true)
+	want := timelineOf(s)
+	importAsNew(s, func(seq uint32) bool { return seq <= 3 })
+	got := timelineOf(s)
+	knownbug.Expect(t, "N362", slices.Equal(got, want), "the order was %v and is %v", want, got)
+}
