@@ -25,6 +25,7 @@ type abridger struct {
 	room   int            // the weight that it may keep
 	due    int            // the weight at which it next drops entries
 
+	sieved  openers
 	amended amendedIDs // these readings are all kept, and none counts among the latest
 
 	kept, weight int // of what it last returned
@@ -91,7 +92,7 @@ func (a *abridger) noteWrong(id event.ID) {
 func (a *abridger) sieve(entries []event.Entry) []event.Entry {
 	kept := a.kept
 	for i := kept; i < len(entries); i++ {
-		if e := &entries[i]; i == 0 || a.matters(e) {
+		if e := &entries[i]; a.sieved.has(i, e) || a.matters(e) {
 			entries[kept] = *e
 			kept++
 		} else {
@@ -175,9 +176,9 @@ func onTwoPatients(e *event.Entry) bool {
 // choose marks the entries to keep: those that the state rests on, and then the last lines, as far as there is room.
 func (a *abridger) choose(entries []event.Entry) []bool {
 	wanted := make([]bool, len(entries))
+	var first openers
 	for i := range entries {
-		// The first record says how the key is spelt, and which ward a patient who was never placed is in.
-		wanted[i] = i == 0 || a.matters(&entries[i])
+		wanted[i] = first.has(i, &entries[i]) || a.matters(&entries[i])
 	}
 	if a.need.Kinds == nil && TypeOf(a.entity) == PatientType {
 		a.markReadings(entries, wanted)

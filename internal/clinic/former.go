@@ -45,3 +45,17 @@ func (h history) inFormerPlaces() history {
 	slices.SortStableFunc(moving, func(a, b *Record) int { return a.listed().Compare(b.listed()) })
 	return weave(others, moving)
 }
+
+// openers finds the entries that may be a chart's first record, which says how the key is spelt, and which ward a
+// patient who was never placed is in.
+type openers struct{ earliest event.Position }
+
+// has is asked of each of a chain's entries in turn.
+func (o *openers) has(i int, e *event.Entry) bool {
+	former, returned := e.Former()
+	if returned && (o.earliest.Seq == 0 || former.Before(o.earliest)) {
+		o.earliest = former
+		return true
+	}
+	return i == 0
+}

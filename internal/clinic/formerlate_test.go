@@ -121,3 +121,24 @@ func TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt(t *testing.T) {
 	got := timelineOf(s)
 	knownbug.Expect(t, "N362", slices.Equal(got, want), "the order was %v and is %v", want, got)
 }
+
+func TestAThinnedChainKeepsAFirstRecordThatWasImportedAsNew(t *testing.T) {
+	s := clinictest.New()
+	first := s.Write(1, "P", clinic.KindNote, `{"text":"a"}`)
+	for range 400 {
+		s.Write(2, "P", clinic.KindNote, `{"text":"b"}`)
+	}
+	importAsNew(s, func(seq uint32) bool { return seq <= 200 })
+	for name, need := range map[string]clinic.Need{"a list": {Kinds: clinic.CaseKinds}, "a long chart": {Weight: 10_000}} {
+		site, _ := clinic.Site{}.Within(s.Thin, need)
+		if p, err := site.Patient("P"); err != nil || p.Timeline[0].ID != first {
+			t.Errorf("%s begins with %v, %v", name, p.Timeline[0].ID, err)
+		}
+	}
+	at := slices.IndexFunc(s.Entries, func(e event.Entry) bool { return e.ID == first })
+	for recent := range 2 {
+		if !(clinic.Care{}).Keep(clinictest.Entity("P"), s.Entries, recent)[at] {
+			t.Errorf("a phone that keeps %d observations drops it", recent)
+		}
+	}
+}

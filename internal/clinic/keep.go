@@ -23,8 +23,11 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		if Observation(e.Kind) {
 			observations++
 		}
-		// The first record says which ward a patient who was never placed is in.
-		keep[i] = !Observation(e.Kind) || observations <= recent || i == 0 || e.Position.Seq == 0
+		keep[i] = !Observation(e.Kind) || observations <= recent || e.Position.Seq == 0
+	}
+	var first openers
+	for i := range history {
+		keep[i] = first.has(i, &history[i]) || keep[i]
 	}
 	switch {
 	case TypeOf(entity) != PatientType:
@@ -109,8 +112,9 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 	finished := finishedDrugs(whole)
 	thinned := slices.Clone(keep)
 	var kept []event.Entry
+	var first openers
 	for i := range history {
-		thinned[i] = keep[i] && (i == 0 || history[i].Position.Seq == 0 || !finished[history[i].ID])
+		thinned[i] = first.has(i, &history[i]) || keep[i] && (history[i].Position.Seq == 0 || !finished[history[i].ID])
 		if thinned[i] {
 			kept = append(kept, history[i])
 		}
