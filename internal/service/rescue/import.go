@@ -128,8 +128,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	im.wards = nil
 	for i, line := range batch {
 		if line.wasReturned() {
-			line.again = append(slices.Clip(line.again), line.Position)
-			line.Position = line.former
+			line.Position, line.returnedAt = line.former, line.Position
 		}
 		isNew := !s.Has(line.ID)
 		_, listed := s.Roster().Member(line.ID.Phone)
@@ -165,6 +164,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 		if isNew && predatesRevocation(s, line) {
 			im.trusted = append(im.trusted, line.ID)
 		}
+		im.places.followReturn(line, at)
 		if !returned { // or its old position stands for it
 			im.places.follow(line, at)
 		}

@@ -59,15 +59,16 @@ type Line struct {
 	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
 	ForReview bool
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
-	Flagged   bool
-	Ward      string    // its author's first
-	Copied    bool      // its author has been on more than one device
-	after     *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
-	seen      seen
-	again     []event.Position // its later stamps
-	seenAgain []seen           // at those, if it is an outside write
-	former    event.Position   // where it was, if its site took it in again over a lost page
-	seenAll   bool             // the export does not say what was seen
+	Flagged    bool
+	Ward       string    // its author's first
+	Copied     bool      // its author has been on more than one device
+	after      *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
+	seen       seen
+	again      []event.Position // its later stamps
+	seenAgain  []seen           // at those, if it is an outside write
+	former     event.Position   // where it was, if its site took it in again over a lost page
+	returnedAt event.Position   // where it was then put, once Position has been set to former
+	seenAll    bool             // the export does not say what was seen
 }
 
 // link is the After that a line's event gets. Only a site that has its phone can follow that phone's earlier starts.

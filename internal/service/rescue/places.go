@@ -10,6 +10,7 @@ import (
 // site's positions.
 type places struct {
 	stretches moved.Stretches
+	returns   moved.Stretches // likewise, by where their site had put the lines that it took in again over a lost page
 	trails    trails
 	anyTwice  bool // some line's event had a second stamp
 	// reviewed is the terms of the lines that are for review. Those have no new positions until they are accepted.
@@ -19,10 +20,21 @@ type places struct {
 // everything is what an author is taken to have seen if the export does not say: every line before its own.
 var everything = [][2]event.Position{{{}, {Term: 1<<64 - 1, Seq: event.MaxSeq}}}
 
-// follow records where a line has been put.
+// followReturn records where a line has been put, under the position that it had been given over a lost page, if any.
+func (p *places) followReturn(line Line, now event.Position) {
+	if line.returnedAt.Seq != 0 {
+		p.returns.Note(line.returnedAt, now)
+	}
+}
+
+// follow records where a line has been put, under its first position. It comes after followReturn.
 func (p *places) follow(line Line, now event.Position) {
 	p.stretches.Note(line.Position, now)
-	p.trailOf(line).add(clinic.KindOf(line.Kind), mark{now: now, stretch: len(p.stretches) - 1, again: line.again})
+	m := mark{now: now, stretch: len(p.stretches) - 1, again: line.again}
+	if line.returnedAt.Seq != 0 {
+		m.returns = len(p.returns)
+	}
+	p.trailOf(line).add(clinic.KindOf(line.Kind), m)
 	p.anyTwice = p.anyTwice || len(line.again) > 0
 }
 
@@ -61,10 +73,14 @@ func (p *places) restate(line Line, ranges [][2]event.Position, own func(event.T
 			}
 		}
 	}
-	newest := p.stretches.Translate(ranges)
+	newest := p.stretches.Translate(ranges).Union(p.returns.Translate(ranges))
 	if len(now)+len(newest) > event.MaxSeenSpans {
 		for _, m := range p.trailOf(line).latestFirst() {
-			for _, span := range p.stretches[m.stretch].Translate(ranges) {
+			around := p.stretches[m.stretch].Translate(ranges)
+			if m.returns > 0 {
+				around = around.Union(p.returns[m.returns-1].Translate(ranges))
+			}
+			for _, span := range around {
 				if (event.Spans{span}).Has(m.now) {
 					now = moved.WithRoom(now, span)
 				}

@@ -12,6 +12,7 @@ import (
 type mark struct {
 	now     event.Position
 	stretch int              // its place in places.stretches
+	returns int              // its place in places.returns, from one; zero if it has none
 	again   []event.Position // its later stamps in the old site
 }
 
