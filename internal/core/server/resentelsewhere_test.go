@@ -129,6 +129,27 @@ func TestAWriteThatIsSentAgainAfterAFailoverStillReplacesTheOneBefore(t *testing
 	}
 }
 
+func TestAWriteThatIsSentAgainToAServerThatKnowsOfNoneStillReplacesTheOneBefore(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "d", "e")
+	green := outsideTriage("green")
+	s.putAway(phones[3:]...)
+	must(s.server.Submit("red", outsideTriage("red")))
+	must(s.server.Submit("green", green))
+	s.run(3 * time.Second)
+	s.putAway(phones...)
+	s.replace()
+	s.wake(phones[3:]...)
+	s.run(5 * time.Second)
+	must(s.server.Submit("green", green))
+	s.wake(phones[:3]...)
+	s.run(10 * time.Second)
+	p := s.patient()
+	if p.Triage.Category != "green" && len(p.Alerts) == 0 {
+		t.Fatalf("the triage is %s, with no alert", p.Triage.Category)
+	}
+	knownbug.Expect(t, "N353", len(p.Alerts) == 0, "the triage is %s, in dispute", p.Triage.Category)
+}
+
 func TestTheHistoryThatIsExportedKeepsTheDisputeOfAWriteThatWasSentAgain(t *testing.T) {
 	red := outsideTriage("red")
 	var exported []event.Entry
