@@ -1,6 +1,9 @@
 package clinic
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A discharge that gives no time may have been forgotten until the patient came back. It ends the stay that its author had
 // seen, so an admission that is typed after it is a return, though it is dated before the discharge was typed.
@@ -20,13 +23,17 @@ func (w *passage) holdBackReturns() (moved bool) {
 		typedAfter := func(r *Record) bool { return r.admits() && w.isSequel(r, discharge) }
 		back := comeback{discharge: discharge, arrival: stay[at]}
 		registered := func(r *Record) bool { return r.Kind == KindRegister && !r.implied && w.wroteAfter(discharge, r) }
-		if !slices.ContainsFunc(stay[:at], registered) { // then it is the stay's own
-			if back.isPlain(placed) {
+		only := !slices.ContainsFunc(stay[:at], registered)
+		if only { // then it is the stay's own, unless both its date and what followed say otherwise
+			apart, treated := back.isApart(placed), w.treatedSince(back, head(w.ordered[i+1:], leastReach))
+			if apart != treated {
 				w.passedOver = back
 			}
-			continue
+			if !apart || !treated {
+				continue
+			}
 		}
-		if !back.isPlain(placed) || len(stay.of(KindDischarge)) > 0 || slices.ContainsFunc(stay[:at], typedAfter) {
+		if only || !back.isPlain(placed) || len(stay.of(KindDischarge)) > 0 || slices.ContainsFunc(stay[:at], typedAfter) {
 			for _, r := range stay[at:].of(KindRegister) {
 				w.guessed = append(tail(w.guessed, leastReach), comeback{discharge: discharge, arrival: r})
 			}
@@ -81,8 +88,26 @@ func (w *passage) returnAmong(stay history, discharge *Record) (at int, placed *
 
 // isPlain reports whether a return is dated shortly before its discharge was typed, and long after the stay last placed the patient.
 func (back comeback) isPlain(placed *Record) bool {
-	at, near := back.arrival.At(), beforeArrival.Milliseconds()
-	return back.discharge.Written()-at <= near && at-placed.careTime() > near
+	return back.discharge.Written()-back.arrival.At() <= beforeArrival.Milliseconds() && back.isApart(placed)
+}
+
+func (back comeback) isApart(placed *Record) bool {
+	return back.arrival.At()-placed.careTime() > beforeArrival.Milliseconds()
+}
+
+// treatedSince reports whether a triage or an order is dated after a return's discharge, soon after the return was typed,
+// and before any later registration that would account for it.
+func (w *passage) treatedSince(back comeback, later history) bool {
+	until := back.arrival.Written() + beforeArrival.Milliseconds()
+	for _, r := range later.of(KindRegister) {
+		if r.arrives(false) {
+			until = min(until, r.careTime()-1)
+		}
+	}
+	return slices.ContainsFunc(w.chart, func(r *Record) bool {
+		return (r.Kind == KindTriage || r.Kind == KindOrder) && r.stands() && !r.stops() &&
+			r.careTime() >= back.discharge.careTime() && r.careTime() <= until && w.wroteAfter(r, back.discharge)
+	})
 }
 
 // guessedReturn raises any other, while it is the present stay.
@@ -96,10 +121,16 @@ func (in *inbox) guessedReturn(w *passage) {
 	}
 }
 
-// passedOverReturn raises the only registration of a stay that has ended, if it is dated as a return would be.
-func (in *inbox) passedOverReturn(w *passage) {
-	if back := w.passedOver; back.arrival != nil && back.discharge == w.changes.last() {
-		in.raise(AlertStay, "A registration is dated before the discharge was typed, and is taken for that stay's. If they have come back, register them with no When",
-			history{back.discharge, back.arrival}, (*Record).Describe)
+// passedOverReturn raises the only registration of a stay that has ended, if it may be a return. The patient stays on its
+// ward's board until somebody has looked.
+func (in *inbox) passedOverReturn(w *passage, sum *Summary) {
+	back := w.passedOver
+	if sum.Discharged == "" || sum.Discharged == OutcomeDied || back.arrival == nil || back.discharge != w.changes.last() {
+		return
+	}
+	alert := in.raise(AlertStay, "A registration is dated before the discharge was typed, and is taken for that stay's. If they have come back, register them with no When",
+		history{back.discharge, back.arrival}, (*Record).Describe)
+	if !alert.Acknowledged {
+		sum.await(cmp.Or(back.arrival.Field("ward"), in.site.ward(back.arrival.ID)))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 )
 
@@ -77,4 +78,43 @@ func TestASecondRegistrationFromPaperEndsNoOrderOfAReturn(t *testing.T) {
 		p := patient(t, s, "P")
 		equal(t, before.String(), []any{len(p.Due), openKinds(p.Alerts)}, []any{due, []string{"stay"}})
 	}
+}
+
+// expectOnBoard checks the whole fold, and the brief one that lists who is in care.
+func expectOnBoard(t *testing.T, what string, s *clinictest.Story, ward string, want bool) *clinic.Patient {
+	t.Helper()
+	brief, _ := site(s).Within(s.Thin, clinic.Whereabouts)
+	listed, _, err := brief.AnyInCare("P")
+	p := patient(t, s, "P")
+	equal(t, what, []any{err, listed, p.InCare() && p.InWard(ward)}, []any{nil, want, want})
+	return p
+}
+
+func TestAReturnFromPaperAfterAStayWithNoRegistrationIsOnTheBoards(t *testing.T) {
+	for _, before := range []time.Duration{time.Hour, 8 * time.Hour} {
+		s, _ := backOnATag()
+		s.Now = s.Now.Add(day)
+		s.Write(3, "P", "discharge", `{"outcome":"home"}`)
+		s.Write(3, "P", "register", `{"admit":true,"ward":"w3","at":%d}`, ago(s, before))
+		p := expectOnBoard(t, "registered", s, "w3", true)
+		equal(t, "it may be paperwork", []any{p.Discharged, openKinds(p.Alerts)}, []any{"home", []string{"stay"}})
+		s.Write(3, "P", "acknowledge", `{"alert":%q}`, p.Alerts[0].ID)
+		expectOnBoard(t, "once somebody has looked", s, "w3", false)
+		s.Write(3, "P", "triage", `{"category":"red"}`)
+		s.Write(3, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+		p = expectOnBoard(t, "treated", s, "w3", true)
+		equal(t, "it is a return", []any{p.Discharged, p.Triage.Category, len(p.Due), len(staysOf(t, s, "P"))}, []any{"", "red", 1, 3})
+	}
+}
+
+func TestCareOfALaterStayMakesNoReturnOfAStaysOnlyRegistration(t *testing.T) {
+	s, _ := backOnATag()
+	s.Write(2, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
+	s.Write(2, "P", "triage", `{"category":"green","at":%d}`, ago(s, time.Hour))
+	equal(t, "with its paperwork", patient(t, s, "P").Discharged, "home")
+	s.Write(3, "P", "register", `{"admit":true,"ward":"w3"}`)
+	s.Write(3, "P", "triage", `{"category":"red"}`)
+	p := expectOnBoard(t, "back", s, "w3", true)
+	equal(t, "the stays", []any{len(p.Alerts), len(staysOf(t, s, "P"))}, []any{0, 3})
 }

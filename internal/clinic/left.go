@@ -7,7 +7,7 @@ import (
 )
 
 // whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.
-// The last four do only on a tag, whose doses are read too.
+// The last four do only where they may show a return. On a tag so may doses.
 var whereaboutsKinds = []string{
 	KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge,
 	KindTriage, KindOrder, KindTransfusion, KindSurgery,
@@ -44,6 +44,7 @@ func (s Site) stayOf(p person) (Summary, *inbox) {
 	}
 	in.place(k, p, &sum)
 	in.treatedOnTag(p, &sum)
+	in.passedOverReturn(p.passage(), &sum)
 	sum.Alerts = in.alerts
 	return sum, in
 }

@@ -60,10 +60,6 @@ func (j *journey) to(next Place) {
 // firstPlace is where the patient was registered or, failing that, the ward of whoever wrote first.
 func (s Site) firstPlace(p person) journey {
 	j := journey{staffed: s.Staffed}
-	// After a split that need not be the chart's first record, which a fold of a few kinds may lack.
-	alwaysRead := func(r *Record) bool {
-		return r.first || slices.Contains([]string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindAcknowledge}, r.Kind)
-	}
 	if i := slices.IndexFunc(p.history, alwaysRead); i >= 0 {
 		j.to(Place{Ward: s.ward(p.history[i].ID)})
 	}
@@ -71,6 +67,21 @@ func (s Site) firstPlace(p person) journey {
 		j.to(r.Place())
 	}
 	return j
+}
+
+// alwaysRead is true of the records that can be taken for a chart's first. After a split, a fold of a few kinds may lack the real one.
+func alwaysRead(r *Record) bool {
+	return r.first || slices.Contains([]string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindAcknowledge}, r.Kind)
+}
+
+// wardOfNewBand is where the wristband of an arrival was by itself, if its author knew nothing of the stay that a discharge ended.
+func (s Site) wardOfNewBand(p person, arrival, discharge *Record) string {
+	w := p.passage()
+	own := func(r *Record) bool { return r.band() == arrival.band() }
+	if arrival.implied || w.isAbout(arrival, discharge.band()) || w.ordered[slices.IndexFunc(w.ordered, own)] != arrival {
+		return ""
+	}
+	return s.ward(p.history[slices.IndexFunc(p.history, func(r *Record) bool { return own(r) && alwaysRead(r) })].ID)
 }
 
 func (s Site) ward(id event.ID) string {
@@ -152,6 +163,9 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 		if i > 0 && changes[i-1].Kind == KindDischarge { // the bed was given up
 			j.now.Bed = ""
 			j.home.Bed = ""
+			if r.Field("ward") == "" {
+				j.to(Place{Ward: in.site.wardOfNewBand(p, r, changes[i-1])})
+			}
 		}
 		j.to(r.Place())
 	}

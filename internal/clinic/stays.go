@@ -34,6 +34,7 @@ func (s Stay) Admission() *Record {
 // A passage is a patient's way through the hospital. It rests on whereaboutsKinds alone.
 type passage struct {
 	knowledge
+	chart history
 	// ordered has the registrations, moves and discharges, in order of care.
 	ordered history
 	// changes are the moves and discharges, and each return of a patient who had left. That is a registration that
@@ -62,19 +63,19 @@ type comeback struct{ discharge, arrival *Record }
 func (p person) passage() *passage {
 	if p.way.resumed == nil {
 		records := p.comings()
-		*p.way = *newPassage(p.knowledge(), records)
+		*p.way = *p.newPassage(p.knowledge(), records)
 		if len(p.way.returns) > 0 {
 			missing := slices.DeleteFunc(slices.Clone(p.history), func(r *Record) bool { return r.Kind != KindMove || !r.Missing || r.Struck })
 			if len(missing) > 0 {
-				p.way.named = newPassage(p.way.knowledge, weave(records, missing))
+				p.way.named = p.newPassage(p.way.knowledge, weave(records, missing))
 			}
 		}
 	}
 	return p.way
 }
 
-func newPassage(k knowledge, records history) *passage {
-	w := &passage{knowledge: k, resumed: map[*Record]bool{}, lastFor: map[string]*comeback{}}
+func (p person) newPassage(k knowledge, records history) *passage {
+	w := &passage{knowledge: k, chart: p.history, resumed: map[*Record]bool{}, lastFor: map[string]*comeback{}}
 	w.follow(records)
 	return w
 }

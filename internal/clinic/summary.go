@@ -28,7 +28,7 @@ type Summary struct {
 	GroupWithheld bool `json:"group_withheld,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
 	Discharged string `json:"discharged,omitempty"`
-	// Awaited says that the patient may have come back on another wristband, and that nobody has looked into it.
+	// Awaited says that the patient may have come back, and that nobody has looked into it.
 	Awaited bool `json:"-" cbor:"awaited,omitempty"`
 	// Withdrawn says that every record of care on the chart is struck, so that it stands for nobody.
 	Withdrawn bool `json:"withdrawn,omitempty"`
@@ -94,6 +94,14 @@ func (sum Summary) under(key string) Summary {
 func (sum *Summary) withholdGroup() {
 	sum.GroupWithheld = sum.GroupWithheld || sum.BloodGroup != ""
 	sum.BloodGroup = ""
+}
+
+// await keeps a patient who has left on the boards, and on that of a ward where they may be.
+func (sum *Summary) await(ward string) {
+	sum.Awaited = true
+	if ward != "" {
+		sum.Claimed = append(sum.Claimed, ward)
+	}
 }
 
 // InWard reports whether a ward's board has the patient, while they are in care.
@@ -162,7 +170,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		in.guessedReturn(p.passage())
 	} else if sum.Discharged != OutcomeDied {
 		in.treatedOnTag(p, &sum)
-		in.passedOverReturn(p.passage())
+		in.passedOverReturn(p.passage(), &sum)
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))

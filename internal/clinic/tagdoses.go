@@ -2,10 +2,10 @@ package clinic
 
 import "slices"
 
-// A fold of a few kinds reads no doses, which are most of a long chart. One on a tag can keep a patient who has left on
-// the boards, so such a patient's family is read once more.
+// A fold of a few kinds reads no doses, which are most of a long chart. One on a tag, or one that bears out
+// a tag's struck record, can keep a patient who had left on the boards. So such a patient's family is read once more.
 
-// wantDosesOfTags has the next reading keep the doses that may be on a tag, and reports whether it could find any more.
+// wantDosesOfTags has the next reading keep such doses, and reports whether it could find any more.
 func (a *Allowance) wantDosesOfTags(f *family) (more bool) {
 	if len(f.chains) == 1 || slices.Contains(a.need.Kinds, KindDose) {
 		return false
@@ -17,8 +17,9 @@ func (a *Allowance) wantDosesOfTags(f *family) (more bool) {
 		if placed == nil || len(p.of(KindDischarge)) == 0 || !slices.ContainsFunc(p.keys, isTag) {
 			continue
 		}
+		struck := slices.ContainsFunc(p.onTags(KindTriage, KindOrder), func(r *Record) bool { return r.Struck })
 		for _, chain := range f.chains {
-			if a.chain(chain) != nil && (split || isTag(chain.Key)) && !slices.Contains(a.dosed, chain) {
+			if a.chain(chain) != nil && (split || struck || isTag(chain.Key)) && !slices.Contains(a.dosed, chain) {
 				a.dosed = append(a.dosed, chain)
 				more = true
 			}

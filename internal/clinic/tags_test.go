@@ -145,13 +145,45 @@ func TestAMergeLeavesOnTheBoardsATagThatHasOnlyDoses(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 	s.Write(2, "T", "drug_dose", `{"drug":"morphine"}`)
 	s.Write(2, "T P", "merge", `{"into":"P"}`)
-	expect := func(what string, want bool) *clinic.Patient {
-		brief, _ := site(s).Within(s.Thin, clinic.Whereabouts)
-		listed, _, err := brief.AnyInCare("P")
-		p := patient(t, s, "P")
-		equal(t, what, []any{err, listed, p.InCare() && p.InWard("w2")}, []any{nil, want, want})
-		return p
+	s.Write(2, "P", "acknowledge", `{"alert":%q}`, expectOnBoard(t, "merged", s, "w2", true).Alerts[0].ID)
+	expectOnBoard(t, "once somebody has looked", s, "w2", false)
+}
+
+func TestADoseBearsOutATagsTriageThatIsStruck(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Now = s.Now.Add(day)
+	triage := s.Write(2, "T", "triage", `{"category":"red"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	dose := s.Write(2, "P", "drug_dose", `{"drug":"morphine"}`)
+	s.Write(2, "T", "correction", `{"target":%q}`, triage)
+	expectOnBoard(t, "with a dose", s, "w2", true)
+	s.Write(2, "P", "correction", `{"target":%q}`, dose)
+	expectOnBoard(t, "with that struck too", s, "w2", false)
+}
+
+func TestTheLastStaysPaperDoesNotBearOutATagsTriageThatIsStruck(t *testing.T) {
+	for _, kind := range []string{"move", "drug_order", "transfusion", "drug_dose"} {
+		s := admitted()
+		s.Now = s.Now.Add(day)
+		s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 2*time.Hour))
+		triage := s.Write(2, "T", "triage", `{"category":"red"}`)
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		s.Write(2, "T", "correction", `{"target":%q}`, triage)
+		s.Write(1, "P", kind, `{"drug":"cefazolin","bed":"3","at":%d}`, ago(s, 4*time.Hour))
+		expectOnBoard(t, kind, s, "w2", false)
 	}
-	s.Write(2, "P", "acknowledge", `{"alert":%q}`, expect("merged", true).Alerts[0].ID)
-	expect("once somebody has looked", false)
+}
+
+func TestAMergeLeavesInItsWardAWristbandWhoseArrivalNamesNone(t *testing.T) {
+	for kind, body := range map[string]string{"register": `{"name":"Omar"}`, "move": `{"bed":"4"}`} {
+		s := admitted()
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(2 * day)
+		s.Write(2, "T", "triage", `{"category":"red"}`)
+		s.Write(3, "T", kind, "%s", body)
+		before := patient(t, s, "T").Place
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		equal(t, kind, expectOnBoard(t, kind, s, "w2", true).Place, before)
+	}
 }

@@ -110,10 +110,17 @@ func (p person) borneOut(k knowledge, struck *Record) bool {
 	merged := func(r *Record) bool {
 		return slices.ContainsFunc(tail(k.merges, leastReach), r.goesBy) && k.isAbout(r, struck.band())
 	}
+	discharges := tail(p.of(KindDischarge), leastReach)
+	// A triage that is typed again may be dated before a discharge that was forgotten until the patient came back.
+	ofLastStay := func(r *Record) bool {
+		return slices.ContainsFunc(discharges, func(discharge *Record) bool {
+			return r.careTime() < discharge.careTime() && discharge.careTime() <= struck.careTime() && (discharge.doneEarlier() || r.Kind != KindTriage)
+		})
+	}
 	return i >= 0 && slices.ContainsFunc(p.history, func(r *Record) bool {
 		near := beforeArrival.Milliseconds()
-		care := r.stands() && (slices.Contains(treatmentKinds, r.Kind) && !r.stops() || r.arrives(false))
-		return care && r.careTime() > struck.careTime()-near && r.Written() <= corrections[i].Written()+near && merged(r)
+		care := r.stands() && (slices.Contains(treatmentKinds, r.Kind) && !r.stops() || r.Kind == KindDose && !r.EnteredInError() || r.arrives(false))
+		return care && r.careTime() > struck.careTime()-near && r.Written() <= corrections[i].Written()+near && merged(r) && !ofLastStay(r)
 	})
 }
 
@@ -187,10 +194,7 @@ func (in *inbox) treatedOnTag(p person, sum *Summary) {
 	if p.passage().changes.last().doneEarlier() && amidPaperwork(r, p.of(KindRegister, KindMove)) {
 		return
 	}
-	sum.Awaited = true
-	if ward := in.site.ward(r.ID); ward != "" {
-		sum.Claimed = append(sum.Claimed, ward)
-	}
+	sum.await(in.site.ward(r.ID))
 }
 
 // unaccounted gives the last record of some kinds on a tag, unless a discharge ended that care.
