@@ -105,6 +105,25 @@ func (l layout) phoneIn(r sheet.Row) Phone {
 		phone.Problem = "This line has more columns than the others. Put a name that has a comma in quotation marks."
 	case phone.Name == "":
 		phone.Problem = "This line has no name."
+	case sheet.IsDitto(phone.Ward) || slices.ContainsFunc(parts, sheet.IsDittoForName):
+		phone.Problem = "This line has a mark or word that stands for the cell above. Write that out."
 	}
 	return phone
+}
+
+// checkOneTable refuses a name under a heading that has come before. Next to each other, such columns are parts of one name.
+func (l layout) checkOneTable(r sheet.Row) error {
+	began := map[string]int{}
+	for _, column := range l.names {
+		heading := strings.ToLower(l.heading.Cell(column))
+		first, again := began[heading]
+		switch {
+		case !again:
+			began[heading] = column
+		case r.Cell(column) != "" && !strings.EqualFold(heading, l.heading.Cell(column-1)):
+			return fmt.Errorf("line %d has names in columns %d and %d, as if two tables stood side by side; put one under the other",
+				r.Line, first+1, column+1)
+		}
+	}
+	return nil
 }

@@ -38,6 +38,9 @@ func Read(text []byte) (List, error) {
 	layout := findLayout(rows)
 	list := List{Notes: append([]string{}, layout.notes...)}
 	for _, r := range layout.body(rows) {
+		if err := layout.checkOneTable(r); err != nil {
+			return List{}, err
+		}
 		for _, phone := range expand(layout.phoneIn(r)) {
 			list.add(phone)
 		}

@@ -61,3 +61,19 @@ func TestWhatIsDoubtfulIsNamedAndStopsNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestALineDoesNotMakeAPhoneOfTwoPeopleOrOfADittoMark(t *testing.T) {
+	const two = "line 2 has names in columns 1 and 3, as if two tables stood side by side; put one under the other"
+	const ditto = " This line has a mark or word that stands for the cell above. Write that out."
+	for text, want := range map[string]string{
+		"Name,Ward,Name,Ward\nLu,A,Mo,B\nNa,A,,":             two,
+		"First name,Surname,First name,Surname\nLu,Li,Mo,Ma": two,
+		"Name,Name,Ward\nLu,Li,A":                            "Lu Li@A",
+		"Ian,A\nJo,\"\"\"\"\nKim,ditto\n〃,B":                 `Ian@A / Jo@"` + ditto + " / Kim@ditto" + ditto + " / 〃@B" + ditto,
+		"First name,Surname,Ward,Role\nLu,Idem,A,ditto":      "Lu Idem@A",
+	} {
+		if got := read(text); got != want {
+			t.Errorf("%q: got %s", text, got)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/service/sheet"
 )
 
 var (
@@ -28,9 +29,20 @@ func readAge(cell string) (string, error) {
 	return cell, nil
 }
 
+// unitWord gives a unit as a chart reads it: "months" for a form's "Month(s)".
+func unitWord(unit string) string {
+	word := strings.NewReplacer("(s)", "s", "(es)", "es").Replace(strings.ToLower(unit))
+	if strings.TrimSuffix(clinic.Fold(word), "s") == "annee" {
+		return "ans"
+	}
+	return word
+}
+
+func isSpanOfTime(cell string) bool { return spanOfTime.MatchString(clinic.Fold(unitWord(cell))) }
+
 // yearsIn gives the length of a unit of age. S may be for semanas, though a chart reads "40s" as years.
 func yearsIn(unit string) (float64, bool) {
-	years, ok := clinic.YearsOf("1 " + clinic.Fold(unit))
+	years, ok := clinic.YearsOf("1 " + unitWord(unit))
 	return years, ok && clinic.Fold(unit) != "s" && strings.ContainsFunc(unit, unicode.IsLetter)
 }
 
@@ -40,7 +52,7 @@ func readAgeIn(cell, unit string) (string, error) {
 	if !ok {
 		return "", fmt.Errorf("its unit, %q, is not years, months, weeks or days", unit)
 	}
-	whole := cell + " " + strings.ToLower(unit)
+	whole := cell + " " + unitWord(unit)
 	if _, bare := clinic.YearsOf(whole); bare && length != 1 {
 		return whole, nil
 	}
@@ -66,10 +78,10 @@ func (t table) isAgeUnit(column int) bool {
 	}
 	shown := false
 	for _, cell := range t.cellsIn(column) {
-		if _, is := yearsIn(cell); !is && !isBlank(ageUnit, cell) && !isDitto(cell) {
+		if _, is := yearsIn(cell); !is && !isBlank(ageUnit, cell) && !sheet.IsDitto(cell) {
 			return false
 		}
-		shown = shown || spanOfTime.MatchString(clinic.Fold(cell)) || rest != "" && clinic.Fold(cell) == "y" // wards may be lettered
+		shown = shown || isSpanOfTime(cell) || rest != "" && clinic.Fold(cell) == "y" // wards may be lettered
 	}
 	return shown
 }

@@ -87,9 +87,13 @@ func findTable(text string) (best table, _ error) {
 	most := 0
 	var failure error
 	var failures []error
+	readable := false // by a separator that the text has
 	for _, separator := range sheet.Separators {
 		rows, err := sheet.Rows(text, separator)
-		if err != nil {
+		switch used := strings.ContainsRune(text, separator); {
+		case err == nil:
+			readable = readable || used
+		case used || !strings.ContainsAny(text, sheet.Separators):
 			failures = append(failures, err)
 		}
 		for _, row := range rows[:min(len(rows), titleRows)] {
@@ -110,7 +114,7 @@ func findTable(text string) (best table, _ error) {
 		return best, failure
 	case slices.Contains(best.heading.Cells, "position") && slices.Contains(best.heading.Cells, "body"):
 		return best, errors.New("this is a CSV export of events, not a list of patients; to carry events over, export them as jsonl")
-	case most == 0 && len(failures) == len(sheet.Separators): // as with a stray quotation mark in a title
+	case most == 0 && len(failures) > 0 && !readable: // as with a stray quotation mark in a title
 		return best, failures[0]
 	case most == 0:
 		return best, errors.New(`no row has headings; put "Wristband", "Name" and so on above the columns`)

@@ -25,9 +25,11 @@ var (
 	// eitherWay is a date in numbers that does not begin with its year.
 	eitherWay = regexp.MustCompile(`^(\d{1,2})[-/. ](\d{1,2})[-/. ](\d{4}|\d{2})$`)
 	// timeOfDay is the end of a date that has one.
-	timeOfDay = regexp.MustCompile(`[ t,]+(\d{1,2}:\d{2})(:\d{2})? ?([ap]m)?$`)
-	shortYear = regexp.MustCompile(`^\d{1,2}[-/. ]\w+[-/. ]\d{2}$`)
-	dateGaps  = regexp.MustCompile(`[-/., ]+`)
+	timeOfDay = regexp.MustCompile(`[ t,]+(\d{1,2}[:h]\d{2})(:\d{2})? ?([ap]m)?$`)
+	shortYear = regexp.MustCompile(`^\d{1,2}[-/., ]+\w+[-/., ]+\d{2}$`)
+	// noYear is a day and a month's name, as a spreadsheet shows a date that was typed without its year.
+	noYear   = regexp.MustCompile(`^(\d{1,2}[-/. ]+[a-z]+)\.?([ ,]+\d{1,2}[:h]\d{2}.*)?$`)
+	dateGaps = regexp.MustCompile(`[-/., ]+`)
 )
 
 // oneWay are the layouts of dates that cannot be misread, once their parts are set apart by spaces.
@@ -45,7 +47,7 @@ func (t table) orderShown(now time.Time) DateOrder {
 			switch {
 			case errors.As(err, new(ambiguousDate)):
 				doubtful++
-			case err != nil:
+			case err != nil, errDayFirst != nil && errMonthFirst != nil:
 			case errMonthFirst != nil:
 				witnesses[DayFirst]++
 			case errDayFirst != nil:
@@ -76,12 +78,12 @@ func readDate(written string, order DateOrder, zone *time.Location) (time.Time, 
 	if moment, err := time.Parse(time.RFC3339, written); err == nil {
 		return moment, nil
 	}
-	date := clinic.Fold(written)
+	date := inEnglish(written)
 	clock := "0:00"
 	clockLayout := "15:04"
 	if parts := timeOfDay.FindStringSubmatch(date); parts != nil {
 		date = strings.TrimSuffix(date, parts[0])
-		clock = parts[1] + parts[3]
+		clock = strings.Replace(parts[1], "h", ":", 1) + parts[3]
 		if parts[3] != "" {
 			clockLayout = "3:04pm"
 		}
@@ -124,7 +126,7 @@ func readBirth(written string, order DateOrder, now time.Time) (string, error) {
 	if year, err := strconv.Atoi(clinic.Fold(written)); err == nil && year >= firstYear && year <= now.Year() {
 		return strconv.Itoa(year), nil
 	}
-	if shortYear.MatchString(clinic.Fold(written)) {
+	if shortYear.MatchString(inEnglish(written)) {
 		return "", fmt.Errorf("%q does not say which century; write the year in full", written)
 	}
 	date, err := readDate(written, order, now.Location())
@@ -134,10 +136,29 @@ func readBirth(written string, order DateOrder, now time.Time) (string, error) {
 	return date.Format(time.DateOnly), err
 }
 
+// recentDay reads a date with no year, if such a day was in the last half year. Any other may be a slip for one to come.
+func recentDay(written string, now time.Time) (time.Time, bool) {
+	const months = 6
+	parts := noYear.FindStringSubmatch(inEnglish(written))
+	if parts == nil {
+		return time.Time{}, false
+	}
+	for _, year := range []int{now.Year(), now.Year() - 1} {
+		moment, err := readDate(fmt.Sprintf("%s %d%s", parts[1], year, parts[2]), "", now.Location())
+		if err == nil && !moment.After(now) && moment.After(now.AddDate(0, -months, 0)) {
+			return moment, true
+		}
+	}
+	return time.Time{}, false
+}
+
 // readArrival reads when a patient came.
 func readArrival(written string, order DateOrder, now time.Time) (string, error) {
 	const longestStayYears = 5
 	moment, err := readDate(written, order, now.Location())
+	if recent, ok := recentDay(written, now); ok {
+		moment, err = recent, nil
+	}
 	switch {
 	case err != nil:
 	case moment.After(now):

@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/service/sheet"
 )
 
 // Words that say that a patient has left wherever they begin a cell, as clinic.Fold gives them.
@@ -20,13 +21,25 @@ const (
 var (
 	inCare = []string{"no", "n", "non", "false", "0", "alive", "admitted", "in care", "inpatient", "in-patient", "in patient", "on ward",
 		"in ward", "in hospital", "hospitalised", "hospitalized", "hospitalise", "hospitalisee", "hospitalizado", "hospitalizada",
-		"ingresado", "ingresada", "still admitted", "ongoing", "pending", "not yet", "faux", "falso", "vivant", "vivante", "vivo", "viva"}
+		"ingresado", "ingresada", "still admitted", "ongoing", "not yet", "faux", "falso", "vivant", "vivante", "vivo", "viva",
+		"none", "nil", "not discharged", "not yet discharged", "still in", "still here", "admitted to ward", "under treatment", "in treatment",
+		"non sorti", "non sortie", "toujours hospitalise", "toujours hospitalisee"}
+	// undecided is said of a patient in care, except under "Cause of death".
+	undecided = []string{"pending", "tbd", "tbc", "en cours", "pendiente"}
 	// hasLeft is for a column that may say anything, such as "left leg" or "referred by the clinic".
 	hasLeft = regexp.MustCompile(`^(patient |pt |self[- ])?(` +
 		`(` + goneWords + `|expired|doa|dama|lama|passed away|brought in dead|(sent|went|gone) home|dad[oa] de alta)\b|` +
 		`(home|left|transferred|referred|sorti|sortie|transferee?|trasladad[oa]|alta|ama|rip|mort|morte|dcd)` +
 		`(\W*$|[/(]|\W+(\d{1,4}[-/.]\d|(out|to|on|ama|against|without|(the )?hospital|le|vers|contre|el|a|al|medica|voluntaria)\b))|` +
 		`transfer out\b)`)
+	// leftCode is a status of one word, however it goes on: "DischargedHome", "Referred:MSF".
+	leftCode = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|absconded|sorti)[^ ]*$`)
+	// withinHospital begins as hasLeft does, but goes no further than a colleague or a room.
+	withinHospital = regexp.MustCompile(`^(referred to (the |an? )?(surgeons?|physio(therapy|therapist)?|dieti[ct]ian|nutritionist|an(a)?esthetist|` +
+		`psychologist|counsell?or|social worker)|(left|transferred) to (the )?(theatre|theater|x-?ray))\W*$`)
+	// amount looks like a date, but for its unit: "2-3 days", "1/2 tab".
+	amount = regexp.MustCompile(`(^| )(\d{1,3}-\d{1,3} ?(days|weeks|wks|months|h|hrs|hours|jours|semaines|dias|semanas|horas|times)|` +
+		`\d{1,4}[-/]\d{1,4} ?(tabs?|tablets?|caps|puffs|drops|mg|ml))\b`)
 	// dated is a cell with a date in it, or the number that a spreadsheet keeps one as.
 	dated = regexp.MustCompile(`\d[-/]\d|\d\.\d+\.\d|\d{5}|\d[- ]?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)|[a-z]{3} \d+,? \d{4}`)
 )
@@ -44,6 +57,7 @@ var (
 	notLeaving     = regexp.MustCompile(`\b(expect|plan|estim|anticip|target|ready|fit\b|for\b|to be|not\b|due\b|possib|probab|prev|prior|last|risk|` +
 		`from\b|transferred in\b|wound|vagin|urethr|eye|ear\b|nasal|pus\b|purul|mother|father|parent|spouse|husband|wife|child|famil|relative|` +
 		`mere\b|pere\b|madre|padre)`)
+	deathHeading = regexp.MustCompile(`\b(` + deathWords + `|dod)\b`)
 	aliveHeading = regexp.MustCompile(`^(alive|vivant|vivo)$`)
 	// statusHeading is of a column that may say anything, and so may say that.
 	statusHeading = regexp.MustCompile(`\b(status|statut|estado|etat|condition|devenir|evolution|evolucion|desenlace)\b`)
@@ -54,13 +68,39 @@ func isOutcomeHeading(heading string) bool {
 	return outcomeHeading.MatchString(rest) || ofDate && leavingDay.MatchString(rest)
 }
 
+// cellWords folds a cell, and reads the underscores of a form's code as spaces.
+func cellWords(cell string) string {
+	return strings.TrimSpace(strings.ReplaceAll(clinic.Fold(cell), "_", " "))
+}
+
+func saysLeft(said string) bool {
+	return hasLeft.MatchString(said) && !withinHospital.MatchString(said)
+}
+
+func isLeftCode(cell string) bool {
+	code := clinic.Fold(cell)
+	return leftCode.MatchString(code) && code != "homeless"
+}
+
+// hasDate takes any numbers that could be one for a date of death.
+func hasDate(heading, said string) bool {
+	if !deathHeading.MatchString(heading) {
+		said = amount.ReplaceAllString(said, " ")
+	}
+	return dated.MatchString(said)
+}
+
+func leftError(cell string) error {
+	return fmt.Errorf("%q says that this patient has left, and only patients in care are brought in", cell)
+}
+
 // checkInCare keeps someone who has left from being put on a ward's board.
-func checkInCare(cell string) error {
-	switch said := clinic.Fold(cell); {
-	case slices.Contains(inCare, said):
+func checkInCare(heading, cell string) error {
+	switch said := cellWords(cell); {
+	case slices.Contains(inCare, said), slices.Contains(undecided, said) && !strings.HasPrefix(headingWords(heading), "caus"):
 		return nil
-	case hasLeft.MatchString(said) || slices.Contains(yesWords, said) || strings.ContainsFunc(said, unicode.IsDigit):
-		return fmt.Errorf("%q says that this patient has left, and only patients in care are brought in", cell)
+	case saysLeft(said) || isLeftCode(cell) || slices.Contains(yesWords, said) || strings.ContainsFunc(said, unicode.IsDigit):
+		return leftError(cell)
 	}
 	return fmt.Errorf("%q is not understood; leave it empty for a patient who is in care", cell)
 }
@@ -69,17 +109,17 @@ func checkInCare(cell string) error {
 func checkMayHaveLeft(heading, cell string) error {
 	words := headingWords(heading)
 	rest, _ := withoutForm(heading)
-	said := clinic.Fold(cell)
+	said := cellWords(cell)
 	leaving := leavingHeading.MatchString(words)
 	status := statusHeading.MatchString(words)
 	switch {
-	case status && hasLeft.MatchString(said):
-		return checkInCare(cell)
+	case status && (saysLeft(said) || isLeftCode(cell)):
+		return leftError(cell)
 	case leaving && notLeaving.MatchString(words):
-	case (leaving || status) && isDitto(cell):
+	case (leaving || status) && sheet.IsDitto(cell):
 		return dittoError(cell)
-	case leaving && (hasLeft.MatchString(said) || slices.Contains(yesWords, said) || dated.MatchString(said)),
-		aliveHeading.MatchString(rest) && (hasLeft.MatchString(said) || slices.Contains(noWords, said)):
+	case leaving && (saysLeft(said) || slices.Contains(yesWords, said) || hasDate(words, said)),
+		aliveHeading.MatchString(rest) && (saysLeft(said) || slices.Contains(noWords, said)):
 		return fmt.Errorf("%q may say that this patient has left; if it does not, give the column another heading", cell)
 	}
 	return nil

@@ -25,12 +25,7 @@ var (
 	failed    = regexp.MustCompile(`(?i)^(###+|err:\d+|#n/[adv]|#nv|#[¡¿]?(ref|name|value|div/0|num|null|spill|calc|error|nom|nombre|valeur|valor|nul|nulo|wert|bezug)[!?])$`)
 	wardTitle = regexp.MustCompile(`(?i)^(ward|salle|sala) `)
 	total     = regexp.MustCompile(`(?i)^(grand |sub)?totals?\b`)
-	// ditto stands for the cell above.
-	ditto = regexp.MustCompile(`^[- ]*(["'“”„‘’′″〃«»][ "'“”„‘’′]*|,,|ditto|dito|idem|(same )?as above|same|-do-|do\.)[- .]*$`)
 )
-
-// dittoNames are people's names too.
-var dittoNames = []string{"Dito", "Idem", "Same"}
 
 // notKnown has the ways of leaving a cell blank, as clinic.Fold gives them.
 var notKnown = []string{"", "-", "?", "u", "unk", "unknown", "not known", "n/a", "na", "inconnu", "desconocido"}
@@ -93,7 +88,7 @@ func (t table) rowProblem(row sheet.Row) string {
 		return "It has more cells than there are headings. Head every column, and put a cell that has a comma in quotation marks."
 	case slices.Contains(notKnown, strings.ToLower(clinic.KeyOf(band))):
 		return "It has no wristband."
-	case isDitto(band):
+	case sheet.IsDitto(band):
 		return "Its wristband only stands for the one above."
 	case len(band) > event.MaxName:
 		return "Its wristband is too long."
@@ -121,11 +116,11 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 		return note, cell, nil
 	case failed.MatchString(cell):
 		return meaning, "", fmt.Errorf("%q is what is left of a formula that failed", cell)
-	case meaning != note && isDitto(cell) && (meaning != name || !slices.Contains(dittoNames, cell)):
+	case meaning != note && sheet.IsDitto(cell) && (meaning != name || sheet.IsDittoForName(cell)):
 		return meaning, "", dittoError(cell)
 	case isBlank(meaning, cell):
 		return meaning, "", nil
-	case meaning == "ward" && column.plain == "unit" && spanOfTime.MatchString(clinic.Fold(cell)):
+	case meaning == "ward" && column.plain == "unit" && isSpanOfTime(cell):
 		return meaning, "", fmt.Errorf(`%q is not a ward; if it is the unit of an age, head the column "Age unit"`, cell)
 	}
 	order := cmp.Or(column.order, r.order)
@@ -151,14 +146,12 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 	case triage:
 		value, err = readTriage(cell)
 	case outcome:
-		err = checkInCare(cell)
+		err = checkInCare(column.Heading, cell)
 	default:
 		value = cell
 	}
 	return meaning, value, err
 }
-
-func isDitto(cell string) bool { return ditto.MatchString(strings.ToLower(cell)) }
 
 func dittoError(cell string) error {
 	return fmt.Errorf("%s stands for the cell above; write that out", cell)

@@ -12,6 +12,9 @@ import (
 // oneEach are the meanings of which a second value gainsays the first. A second complaint or alias only adds to it.
 var oneEach = []string{sex, age, ageMonths, born, bloodGroup, triage, "ward", "bed", arrived}
 
+// measured are the headings after which "Unit" is no ward.
+var measured = strings.Fields("dose dosage amount quantity qty strength volume rate weight height result value")
+
 // checkOneTable refuses tables that stand side by side, since each row would make one patient of two.
 func (t table) checkOneTable() error {
 	own := t.columnsOf(wristband)[0]
@@ -54,7 +57,8 @@ func (t table) rivals() (pairs [][2]int) {
 			second := t.columns[j]
 			// Names that are numbered, or next to each other, are parts of one.
 			parts := first.Meaning == name && (t.columns[j-1].Meaning == name || !strings.EqualFold(first.Heading, second.Heading))
-			if first.plain == second.plain && !parts && second.Meaning != ageUnit {
+			measure := second.Meaning == ageUnit || second.plain == "unit" && slices.Contains(measured, t.columns[j-1].plain)
+			if first.plain == second.plain && !parts && !measure {
 				pairs = append(pairs, [2]int{i, j})
 				if second.Meaning == name { // which has its own turn
 					break

@@ -3,6 +3,7 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ var (
 	// sepLine is how some exports tell Excel their separator.
 	sepLine = regexp.MustCompile(`^sep=.\n`)
 	digits  = regexp.MustCompile(`\pN+`)
+	// listMark is how a word processor begins each point of a list.
+	listMark = regexp.MustCompile(`(?m)^(\d{1,2}[.)]|[•·*])\t`)
 	// workbook is how the files of Excel and LibreOffice begin.
 	workbook = [][]byte{[]byte("PK\x03\x04"), []byte("\xd0\xcf\x11\xe0")}
 )
@@ -64,6 +67,7 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 	reader.LazyQuotes = true
 	reader.TrimLeadingSpace = separator != '\t'
 	lineStarts := startsOfLines(text)
+	width := 0 // of the last row that is more than a title
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -79,7 +83,7 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 				return rows, fmt.Errorf("line %d has %s", line, problem)
 			}
 			spaced := strings.HasSuffix(text[:start], " ")
-			if last := line + strings.Count(cell, "\n"); last > line && takesInRows(cells, i, rows, string(separator), spaced) {
+			if last := line + strings.Count(cell, "\n"); last > line && takesInRows(cells, i, cmp.Or(width, len(cells)), string(separator), spaced) {
 				return rows, fmt.Errorf("line %d has a quotation mark that takes in the rows down to line %d; "+
 					"take it out or, if all that is one cell, put it on one line", line, last)
 			}
@@ -87,6 +91,9 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 		if wordy.MatchString(strings.Join(cells, "")) {
 			line, _ := reader.FieldPos(0)
 			rows = append(rows, Row{Line: line, Cells: tidy(cells), Width: len(cells)})
+			if len(cells) > 1 {
+				width = len(cells)
+			}
 		}
 	}
 }
@@ -123,13 +130,13 @@ func quoteProblem(source, cell string, separator rune) string {
 // takesInRows tells a cell of several lines from rows that lie between a stray quotation mark and a later one, such
 // as an inch mark. Both are good CSV, and prose has commas, so it takes two signs that one of the lines is a row.
 // A cell is spaced if a space comes before it, as in a list that is typed by hand.
-func takesInRows(cells []string, column int, above []Row, separator string, spaced bool) bool {
+func takesInRows(cells []string, column, width int, separator string, spaced bool) bool {
 	if separator == "\t" || !strings.Contains(cells[column], separator) {
-		return strings.Contains(strings.TrimSpace(cells[column]), separator)
-	}
-	width := len(cells)
-	if len(above) > 0 {
-		width = above[len(above)-1].Width
+		cell := strings.TrimSpace(cells[column])
+		if len(cells) == width && !listMark.MatchString(cells[0]+"\t") { // unless the rows are marked so too
+			cell = listMark.ReplaceAllString(cell, "")
+		}
+		return strings.Contains(cell, separator)
 	}
 	shape := func(text string) string {
 		first, _, _ := strings.Cut(text, separator)
