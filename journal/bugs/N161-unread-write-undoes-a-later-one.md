@@ -14,7 +14,7 @@
 
 **A form counted twice** if its trace or its unsent write was in the unread part, and it was sent again during that start. The server never learns of forms, and to refuse them all would stop care.
 So the manifest now has 32 bits of the hash of each form that the phone remembers. Such a start refuses a form that is marked there and is out of sight, and says that it may be recorded. It takes any other.
-At first it refused every form where it had no marks to go by: see [N350](N350-new-forms-refused-after-a-backlog.md) and [N351](N351-unread-form-of-an-earlier-release.md).
+It refuses every form while an earlier release's have no marks ([N354](N354-upgrade-with-a-bad-file-refuses-forms.md)), and at first did so after a backlog too ([N350](N350-new-forms-refused-after-a-backlog.md)).
 The app needs none of this, since it draws each token on the screen.
 
 The test had asked for the first write's id. That would take the whole traces, over 12 kB, in a manifest that is written at every sync, and could not say whether a hidden write is safe.

@@ -13,11 +13,8 @@ import (
 
 // ErrFormUnread is returned for a form that may be in what this boot had to start without.
 var ErrFormUnread = errors.New("this form may be recorded already, in a part of the phone's disk that cannot be read, so it is not " +
-	"recorded again; look at the chart, and send it as a new form only if it is not there")
-
-// unmarkedForms is the warning of a boot that cannot tell such a form from a new one. It takes both, since care must not wait.
-const unmarkedForms = "a part of the phone's disk that cannot be read may have forms that an earlier release took; " +
-	"if one of those is sent again it is recorded twice, so look at the chart first"
+	"recorded again; look at the chart, and only if it is not there send it with no form id; to give up on that part and " +
+	"have every form taken, stop the phone and move away the file that its log names")
 
 const (
 	// marksPrefix, with a number, is the key of a list. Alone, it says that no form lacks a mark.
@@ -130,8 +127,10 @@ func (f *formMarks) save(list uint32) {
 	f.store.Delete(marksKey(list))
 }
 
-// mayHave reports whether a form could be one that was marked.
-func (f *formMarks) mayHave(key string) bool { return f != nil && len(f.listsOf[markOf(key)]) > 0 }
+// mayHave reports whether a form could be one that the phone remembers. Any could, while an earlier release's lack marks.
+func (f *formMarks) mayHave(key string) bool { return f != nil && (!f.complete || f.has(key)) }
+
+func (f *formMarks) has(key string) bool { return len(f.listsOf[markOf(key)]) > 0 }
 
 // add goes before the form's write is stored.
 func (f *formMarks) add(key string) {
@@ -142,7 +141,7 @@ func (f *formMarks) add(key string) {
 
 // remove is for a form that the phone no longer remembers.
 func (f *formMarks) remove(key string) {
-	if f.mayHave(key) {
+	if f != nil && f.has(key) {
 		f.save(f.drop(markOf(key)))
 	}
 }

@@ -164,9 +164,6 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	if cfg.FormsOutliveBoots {
 		p.outbox.marks = openMarks(p.outbox)
-		if !p.outbox.marks.complete {
-			p.noteDamage(unmarkedForms)
-		}
 	}
 	for _, line := range st.Damage() {
 		p.out.Warnings = append(p.out.Warnings, "this phone's store is damaged, so writes that no server had may be lost: "+line)

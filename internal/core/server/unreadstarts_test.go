@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -174,31 +172,37 @@ func TestMarksDoNotPileUpWhileAFileStaysUnread(t *testing.T) {
 	}
 }
 
-// upgradedWithAnUnreadForm has an earlier release, which made no marks, take a form that the next start cannot read.
-func upgradedWithAnUnreadForm(t *testing.T) (s *site, start func() *phone.Phone, first event.ID) {
+// upgradedWithAForm has an earlier release, which made no marks, take a form. It gives the disk from before that too.
+func upgradedWithAForm(t *testing.T) (s *site, then, disk *memstore.Store) {
 	s = newSite(t, server.Config{})
-	disk := s.enrolOnDisks(1, phone.Config{})[0]
-	then := disk.Clone()
-	first = must(s.phones[0].Write(s.now, doseOnForm("old")))
-	return s, func() *phone.Phone { return s.startFirstOn(readUpTo(then, disk)) }, first
-}
-
-func TestAPhoneThatIsUpgradedWithAnUnreadFileTakesNewFormsOnceEach(t *testing.T) {
-	s, start, _ := upgradedWithAnUnreadForm(t)
-	for n := range 2 {
-		warnings := start().Drain(s.now).Warnings
-		if !slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, "recorded twice") }) {
-			t.Errorf("the warnings are %q", warnings)
-		}
-		s.expectFormsUnread("start 0:", 0, 100*n)
-		s.writeForms(fmt.Sprint("start ", n, ":"), 100)
-	}
+	disk = s.enrolOnDisks(1, phone.Config{})[0]
+	then = disk.Clone()
+	s.writeForms("old", 1)
+	return s, then, disk
 }
 
 func TestAnUnreadFormOfAnEarlierReleaseCountsOnce(t *testing.T) {
-	s, start, first := upgradedWithAnUnreadForm(t)
-	again, err := start().Write(s.now, doseOnForm("old"))
-	knownbug.Expect(t, "N351", err != nil || again == first, "the form is recorded as %s, and again as %s", first, again)
+	s, then, disk := upgradedWithAForm(t)
+	for range 2 {
+		p := s.startFirstOn(readUpTo(then, disk))
+		s.expectFormsUnread("old", 0, 1)
+		must(p.Write(s.now, doseOnForm("")))
+	}
+	must(s.startFirstOn(disk).Write(s.now, doseOnForm("new")))
+}
+
+func TestAPhoneThatIsUpgradedWithAnUnreadFileTakesFormsOnceThatIsMovedAway(t *testing.T) {
+	s, then, _ := upgradedWithAForm(t)
+	s.startFirstOn(partlyRead{then, memstore.New()})
+	s.expectFormsUnread("new", 0, 1)
+	s.startFirstOn(then)
+	s.writeForms("new", 1)
+}
+
+func TestAPhoneThatIsUpgradedWithAnUnreadFileTakesNewForms(t *testing.T) {
+	s, then, disk := upgradedWithAForm(t)
+	_, err := s.startFirstOn(readUpTo(then, disk)).Write(s.now, doseOnForm("new"))
+	knownbug.Expect(t, "N354", err == nil, "%v", err)
 }
 
 func TestStartsInARowWithReadErrorsDoNotMakeAPhoneACopy(t *testing.T) {
