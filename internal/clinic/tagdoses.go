@@ -17,7 +17,7 @@ func (a *Allowance) wantDosesOfTags(f *family) (more bool) {
 		if placed == nil || len(p.of(KindDischarge)) == 0 || !slices.ContainsFunc(p.keys, isTag) {
 			continue
 		}
-		struck := slices.ContainsFunc(p.onTags(KindTriage, KindOrder), func(r *Record) bool { return r.Struck })
+		struck := slices.ContainsFunc(p.signsOfReturn(), func(r *Record) bool { return r.Struck })
 		for _, chain := range f.chains {
 			if a.chain(chain) != nil && (split || struck || isTag(chain.Key)) && !slices.Contains(a.dosed, chain) {
 				a.dosed = append(a.dosed, chain)

@@ -187,3 +187,29 @@ func TestAMergeLeavesInItsWardAWristbandWhoseArrivalNamesNone(t *testing.T) {
 		equal(t, kind, expectOnBoard(t, kind, s, "w2", true).Place, before)
 	}
 }
+
+func TestATagThatIsMergedBeforeItsTriageIsAReturn(t *testing.T) {
+	merged := func() *clinictest.Story {
+		s := admitted()
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(day)
+		s.Write(2, "T", "vitals", `{"pulse":130}`)
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		return s
+	}
+	s := merged()
+	s.Write(2, "P", "triage", `{"category":"green","at":%d}`, ago(s, 2*day))
+	expectOnBoard(t, "with only the last stay's paper", s, "w2", false)
+	s.Write(2, "P", "triage", `{"category":"red"}`)
+	s.Write(2, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+	p := expectOnBoard(t, "triaged", s, "w2", true)
+	equal(t, "the stay", []any{p.Triage.Category, len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{"red", 1, 0, 2})
+	s.Write(2, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "P", "drug_order", `{"drug":"aspirin"}`)
+	expectOnBoard(t, "with a drug to take home", s, "w2", false)
+
+	s = merged()
+	s.Now = s.Now.Add(day)
+	s.Write(2, "P", "drug_order", `{"drug":"aspirin"}`)
+	expectOnBoard(t, "long after the merge", s, "w2", false)
+}

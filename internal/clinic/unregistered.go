@@ -56,9 +56,48 @@ func (p person) placedBands() (placed map[string]bool, knewMerge func(*Record) b
 
 func (r *Record) stops() bool { return r.Kind == KindOrder && r.Field("stop") != "" }
 
+// signsOfReturn are the triages and orders on tags, struck ones too. So are those that soon follow the merge of a tag that
+// was first used after the last discharge, since staff may find the old chart before they write anything else.
+func (p person) signsOfReturn() history {
+	placed, _ := p.placedBands()
+	if placed == nil {
+		return nil
+	}
+	var opened history // those merges, since the last discharge
+	var discharge *Record
+	var signs history
+	used := map[string]bool{} // the wristbands from before it
+	var since []string
+	for _, r := range p.history {
+		if alwaysRead(r) {
+			since = append(since, r.band())
+		}
+		switch {
+		case r.Missing:
+		case r.Kind == KindDischarge && r.stands():
+			for _, band := range since {
+				used[band] = true
+			}
+			discharge, opened, since = r, nil, nil
+		case r.Kind == KindMerge && r.stands() && discharge != nil:
+			from, into := r.Merged()
+			if slices.ContainsFunc([]string{KeyOf(from), KeyOf(into)}, func(band string) bool { return !placed[band] && !used[band] }) {
+				opened = append(tail(opened, leastReach), r)
+			}
+		case (r.Kind == KindTriage || r.Kind == KindOrder) && !r.stops():
+			if slices.ContainsFunc(opened, func(merge *Record) bool {
+				return r.goesBy(merge) && r.Written()-merge.Written() <= beforeArrival.Milliseconds()
+			}) {
+				signs = append(signs, r)
+			}
+		}
+	}
+	return weave(p.onTags(KindTriage, KindOrder), tail(signs, leastReach))
+}
+
 // impliedArrivals stands in for the registration of each tag that a patient came back under.
 func (s Site) impliedArrivals(p *person) (implied history) {
-	signs := p.onTags(KindTriage, KindOrder)
+	signs := p.signsOfReturn()
 	if len(signs) == 0 {
 		return nil
 	}
