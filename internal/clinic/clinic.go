@@ -65,6 +65,8 @@ type Site struct {
 	WrittenOff event.Spans
 	// Cleared gives those of them that can hide no entry of a chain. The default is none.
 	Cleared func(event.Entity) event.Spans
+	// Sought gives the other positions that may hide an entry of a chain, and that no reachable phone has. The default is none.
+	Sought func(event.Entity) event.Spans
 	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.

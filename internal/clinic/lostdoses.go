@@ -9,12 +9,15 @@ import (
 // An order can outlive the pages that had its doses, and its own too, among the essentials or in a snapshot.
 // So it may have been carried out since the last dose that is here.
 
-// lastLoss is the latest position of a dose that is missing from a family's chains, or of a written-off entry that may be one.
+// lastLoss is the latest position of a dose that is missing from a family's chains, or of an entry, written off or sought, that may be one.
 func (s Site) lastLoss(f *family) (last event.Position) {
 	var lost event.Spans
 	for _, chain := range f.chains {
+		if s.Sought != nil {
+			lost = lost.Union(s.Sought(chain))
+		}
 		if s.Cleared == nil {
-			lost = s.WrittenOff
+			lost = lost.Union(s.WrittenOff)
 		} else if len(s.WrittenOff) > 0 {
 			lost = lost.Union(s.WrittenOff.Minus(s.Cleared(chain)))
 		}

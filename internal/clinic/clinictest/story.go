@@ -200,6 +200,9 @@ func (s *Story) CopiedPhones() []event.PhoneID { return nil }
 // WrittenOff is empty.
 func (s *Story) WrittenOff() event.Spans { return nil }
 
+// Sought is empty.
+func (s *Story) Sought(_, _ event.Entity) event.Spans { return nil }
+
 // Cleared is empty.
 func (s *Story) Cleared(_, _ event.Entity) event.Spans { return nil }
 

@@ -3,6 +3,7 @@ package charts
 import (
 	"slices"
 
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -28,8 +29,12 @@ func (s Source) Answer(ask wire.AskChart) func() (*wire.Chart, error) {
 		out.Through = extent[len(extent)-1].Last()
 	}
 	writtenOff := s.History.Roster.WrittenOff()
+	gaps := s.Site.State == report.Gaps
 	return func() (*wire.Chart, error) {
 		chart, err := read()
+		if gaps {
+			out.Sought = chart.Unnamed.Minus(writtenOff)
+		}
 		out.Cleared = writtenOff.Minus(chart.Unnamed)
 		out.Standing = string(chart.Standing.Now())
 		out.MayLack = chart.MayLack

@@ -15,8 +15,26 @@ func (s *Snapshot) Cleared(entity, kinship event.Entity) event.Spans {
 	return s.writtenOff.Minus(its)
 }
 
-// Losses changes whenever WrittenOff or Cleared may.
+// Sought is the positions that may hide an entry of a chart, and that no index names, no reachable phone has and nobody has
+// written off. It is empty while the site is rebuilding, since they may be on their way.
+func (s *Snapshot) Sought(entity, kinship event.Entity) event.Spans {
+	unnamed := s.sought()
+	if len(unnamed) == 0 {
+		return nil
+	}
+	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
+	return its.Minus(s.writtenOff)
+}
+
+func (s *Snapshot) sought() event.Spans {
+	if s.standing.State != Gaps {
+		return nil
+	}
+	return s.extent.Minus(s.known).Minus(s.writtenOff)
+}
+
+// Losses changes whenever WrittenOff, Cleared or Sought may.
 func (s *Snapshot) Losses() string {
-	unnamed := s.writtenOff.Minus(s.known)
+	unnamed := s.writtenOff.Minus(s.known).Union(s.sought())
 	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()))
 }

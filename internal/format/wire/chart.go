@@ -30,6 +30,7 @@ type Chart struct {
 	MayLack  bool
 	Through  event.Position // the last that the server knew of
 	Cleared  event.Spans    // the written-off positions that can hide no entry of this chart
+	Sought   event.Spans    // as a report.Snapshot gives it
 }
 
 // MaxChart bounds a chart's canonical bytes.

@@ -216,6 +216,7 @@ func (a *App) site() clinic.Site {
 		Unheard:     func(term event.Term) []event.Term { return unheard()[term] },
 		WrittenOff:  a.writtenOff(),
 		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },
+		Sought:      func(entity event.Entity) event.Spans { return a.files().Sought(entity) },
 		BootOrder:   bootOrder,
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),

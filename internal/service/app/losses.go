@@ -31,16 +31,17 @@ func (a *App) noticeLosses(engine phone.Status) {
 	basis := lossBasis{term: engine.Term, standing: engine.Standing, board: a.board.Basis}
 	if basis != a.behind.losses.since {
 		a.behind.losses = losses{since: basis, answered: map[event.Entity]bool{}}
-		if len(a.writtenOff()) > 0 {
+		if len(a.writtenOff()) > 0 || len(a.inDoubtOfLoss()) > 0 {
 			a.behind.listChanged()
 		}
 	}
 }
 
-// inDoubtOfLoss gives the board's chains whose orders the server's word might make due again.
+// inDoubtOfLoss gives the board's chains whose orders the server's word might make due again or, while the site has gaps, put in doubt.
 func (a *App) inDoubtOfLoss() (chains []event.Entity) {
 	for _, l := range a.board.Lines {
-		if slices.ContainsFunc(l.Alerts, func(alert clinic.Alert) bool { return alert.Kind == clinic.AlertLost }) {
+		dueAmidGaps := a.behind.losses.since.standing == gaps && l.Patient != nil && len(l.Patient.Due) > 0
+		if dueAmidGaps || slices.ContainsFunc(l.Alerts, func(alert clinic.Alert) bool { return alert.Kind == clinic.AlertLost }) {
 			chains = append(chains, l.chains()...)
 		}
 	}

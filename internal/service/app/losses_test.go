@@ -15,7 +15,11 @@ import (
 	"lifeboat/internal/service/cases"
 )
 
-func TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad(t *testing.T) {
+func TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad(t *testing.T) { loseADosesPage(t, true) }
+
+func TestAGapThatNothingNamesDoubtsThemBeforeItIsWrittenOff(t *testing.T) { loseADosesPage(t, false) }
+
+func loseADosesPage(t *testing.T, writeOff bool) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &week{testSite: newTestSite(t, weekPage)}
 		for n := range 4 {
@@ -45,13 +49,15 @@ func TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad(t *testing.T) {
 		a := w.enrol("newcomer", "A") // the others' charts still have the dose
 		w.apps = append(w.apps, a)
 		w.useAll(20 * time.Second)
-		w.do(func(srv *server.Server) {
-			if err := srv.WriteOffGap(event.Spans{lost}, true); err != nil {
-				t.Fatal(err)
-			}
-		})
-		w.useAll(20 * time.Second)
+		if writeOff {
+			w.do(func(srv *server.Server) {
+				if err := srv.WriteOffGap(event.Spans{lost}, true); err != nil {
+					t.Fatal(err)
+				}
+			})
+			w.useAll(20 * time.Second)
 
+		}
 		var view cases.View
 		w.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
 		onServer, _ := view.Site(cases.KinOf(view.Named())).Within(view.Charts, clinic.Need{})
@@ -64,6 +70,9 @@ func TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad(t *testing.T) {
 		}
 		expect("on the server", func(key string) clinic.Summary { return must(onServer.Summary(key)) })
 		expect("on the board", func(key string) clinic.Summary { return *a.board.Lines[patient(key)].Patient })
+		if line := w.apps[0].board.Lines[patient("P-dosed")].Patient; !writeOff && (len(line.Due) != 1 || len(line.Alerts) != 0) {
+			t.Errorf("a phone that has the dose has %v due, and the alerts %v", line.Due, line.Alerts)
+		}
 		w.useAll(2 * saveEvery)
 		a.Close()
 		a = openOffline(t, a.records, a.cache)

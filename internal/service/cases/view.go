@@ -53,6 +53,8 @@ type Roster interface {
 	WrittenOff() event.Spans
 	// Cleared is those of them that can hide no entry of a chart, which has a kinship.
 	Cleared(entity, kinship event.Entity) event.Spans
+	// Sought is the other positions that may hide one, and that no reachable phone has.
+	Sought(entity, kinship event.Entity) event.Spans
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -67,6 +69,7 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 	return clinic.Site{
 		WrittenOff: site.WrittenOff(),
 		Cleared:    func(chain event.Entity) event.Spans { return site.Cleared(chain, clinic.Care{}.Kinship(chain)) },
+		Sought:     func(chain event.Entity) event.Spans { return site.Sought(chain, clinic.Care{}.Kinship(chain)) },
 		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),

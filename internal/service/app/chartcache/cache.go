@@ -54,6 +54,8 @@ type progress struct {
 	Namers map[event.Entity]event.ID
 	// Cleared is the written-off positions that, by the server's last answer, can hide no entry of each chart.
 	Cleared map[event.Entity]event.Spans
+	// Sought is the other positions that, by that answer, may hide one and are on no reachable phone.
+	Sought map[event.Entity]event.Spans
 }
 
 func noProgress() progress { return progress{Slices: map[string]event.Span{}} }

@@ -161,19 +161,34 @@ func (c *Cache) FileChart(chart phone.Chart, now int64) {
 	card.Tally = card.Tally.With(chart.Tally)
 	card.Vouched = chart.Through
 	card.Order = chart.Order
-	c.noteCleared(chart.Entity, chart.Cleared)
+	c.read.Cleared = noted(c.read.Cleared, chart.Entity, chart.Cleared)
+	c.read.Sought = noted(c.read.Sought, chart.Entity, chart.Sought)
 	c.changed(chart.Entity, nil)
 }
 
-func (c *Cache) noteCleared(entity event.Entity, cleared event.Spans) {
-	if len(cleared) == 0 {
-		delete(c.read.Cleared, entity)
-		return
+// noted gives a map with one chart's positions replaced.
+func noted(all map[event.Entity]event.Spans, entity event.Entity, its event.Spans) map[event.Entity]event.Spans {
+	if len(its) == 0 {
+		delete(all, entity)
+		return all
 	}
-	if c.read.Cleared == nil {
-		c.read.Cleared = map[event.Entity]event.Spans{}
+	if all == nil {
+		all = map[event.Entity]event.Spans{}
 	}
-	c.read.Cleared[entity] = cleared
+	all[entity] = its
+	return all
+}
+
+// Sought is the positions that the server lacks and that may hide an entry of a chart. It leaves out each stretch of which
+// the chart has an entry here, since the phone had the chart before they were lost.
+func (c *Cache) Sought(entity event.Entity) event.Spans {
+	if len(c.read.Sought[entity]) == 0 {
+		return nil
+	}
+	history := c.History(entity)
+	return slices.DeleteFunc(slices.Clone(c.read.Sought[entity]), func(s event.Span) bool {
+		return slices.ContainsFunc(history, func(e event.Entry) bool { return event.Spans{s}.Has(e.Position) })
+	})
 }
 
 // Cleared is the written-off positions that the server has said can hide no entry of a chart.

@@ -235,6 +235,7 @@ func (c *Cache) unfollow(card *Card) {
 	c.emptyTray(card.Entity)
 	delete(c.again.entities, card.Entity)
 	delete(c.read.Cleared, card.Entity)
+	delete(c.read.Sought, card.Entity)
 }
 
 func (c *Cache) forget(card *Card) {
