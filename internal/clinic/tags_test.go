@@ -212,4 +212,6 @@ func TestATagThatIsMergedBeforeItsTriageIsAReturn(t *testing.T) {
 	s.Now = s.Now.Add(day)
 	s.Write(2, "P", "drug_order", `{"drug":"aspirin"}`)
 	expectOnBoard(t, "long after the merge", s, "w2", false)
+	s.Write(2, "P", "triage", `{"category":"red","at":%d}`, ago(s, day))
+	expectOnBoard(t, "from paper, dated at the merge", s, "w2", true)
 }

@@ -86,7 +86,7 @@ func (p person) signsOfReturn() history {
 			}
 		case (r.Kind == KindTriage || r.Kind == KindOrder) && !r.stops():
 			if slices.ContainsFunc(opened, func(merge *Record) bool {
-				return r.goesBy(merge) && r.Written()-merge.Written() <= beforeArrival.Milliseconds()
+				return r.goesBy(merge) && r.careTime()-merge.Written() <= beforeArrival.Milliseconds()
 			}) {
 				signs = append(signs, r)
 			}
