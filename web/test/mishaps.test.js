@@ -74,6 +74,7 @@ test("a phone's mishaps", async (t) => {
     await phone.press("More");
     await phone.press("The server has a new address");
     await phone.scan(picture((await site.api("addresses")).server));
+    await phone.sees("Looking there");
     await eventually(() => assert.deepEqual(notes(), ["after the close", "with no room"]));
   });
 

@@ -5,6 +5,7 @@ import (
 	"image"
 
 	"github.com/makiuchi-d/gozxing"
+	several "github.com/makiuchi-d/gozxing/multi/qrcode"
 	"github.com/makiuchi-d/gozxing/qrcode"
 )
 
@@ -25,6 +26,10 @@ func scan(p Picture) (string, error) {
 	}
 	if code, err := qrcode.NewQRCodeReader().Decode(bitmap, nil); err == nil {
 		return code.GetText(), nil
+	}
+	// Some codes have a false corner mark in their data. This reader tries every three marks, but allows less of a slant.
+	if codes, _ := several.NewQRCodeMultiReader().DecodeMultipleWithoutHint(bitmap); len(codes) > 0 {
+		return codes[0].GetText(), nil
 	}
 	return "", nil
 }
