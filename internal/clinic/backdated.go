@@ -1,5 +1,10 @@
 package clinic
 
+import (
+	"slices"
+	"time"
+)
+
 // Paperwork follows care, so a discharge is often dated before the registration that it ends was typed. Only what was
 // written after a discharge can bring the patient back.
 
@@ -22,6 +27,7 @@ func (w *passage) holdBackDischarges() (moved bool) {
 		switch {
 		case len(passed) == 0:
 		case registered && ended && !discharge.Died(): // an earlier stay, copied from paper
+		case registered && !discharge.Died() && w.returnedBefore(passed, i):
 		case registered && !discharge.Died() && (mayEndEarlierStay(discharge, w.ordered[i-1], passed) || w.mayEndOwnStay(i, passed)):
 			w.doubtful = append(w.doubtful, discharge)
 		default:
@@ -84,6 +90,18 @@ func (w *passage) writtenBefore(discharge *Record, later history, firstOfBand ma
 		}
 	}
 	return passed, false
+}
+
+// returnedBefore reports whether some moves belong to a return that was typed after the discharge at an index, since that
+// return is dated between the discharge and them. One with no time, just before the discharge was typed, may be from its paper.
+func (w *passage) returnedBefore(passed history, i int) bool {
+	discharge, back := w.ordered[i], w.ordered[i+1]
+	unsure := func(r *Record) bool {
+		samePaper := !r.doneEarlier() && discharge.Written()-r.Written() <= time.Hour.Milliseconds()
+		return r.Kind != KindMove || samePaper || !w.wroteAfter(discharge, r)
+	}
+	return back.Kind == KindRegister && back.admits() && back.band() == discharge.band() && w.isSequel(back, discharge) &&
+		back.At()-discharge.At() > closeCare.Milliseconds() && !slices.ContainsFunc(passed, unsure)
 }
 
 // mayEndEarlierStay reports whether a discharge is dated between two registrations that each say that the patient came.

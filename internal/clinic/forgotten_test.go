@@ -118,3 +118,25 @@ func TestCareOfALaterStayMakesNoReturnOfAStaysOnlyRegistration(t *testing.T) {
 	p := expectOnBoard(t, "back", s, "w3", true)
 	equal(t, "the stays", []any{len(p.Alerts), len(staysOf(t, s, "P"))}, []any{0, 3})
 }
+
+func TestADischargeAndAReturnFromPaperUndoNoLaterMove(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(2 * day)
+	s.Write(1, "P", "move", `{"ward":"w3"}`)
+	s.Now = s.Now.Add(7 * time.Hour)
+	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, day))
+	s.Write(1, "P", "register", `{"admit":true,"ward":"1","at":%d}`, ago(s, 14*time.Hour))
+	p := expectOnBoard(t, "the board", s, "w3", true)
+	equal(t, "the stay", []any{p.Place.Ward, len(p.Alerts), len(staysOf(t, s, "P"))}, []any{"w3", 0, 2})
+	s.Write(3, "P", "discharge", `{"outcome":"home"}`)
+	expectOnBoard(t, "discharged", s, "w3", false)
+}
+
+func TestAMoveThatIsTypedWithTheLastStaysPaperIsOfThatStay(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(2 * day)
+	s.Write(1, "P", "move", `{"ward":"w3"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, day))
+	s.Write(1, "P", "register", `{"admit":true,"ward":"1","at":%d}`, ago(s, 14*time.Hour))
+	expectOnBoard(t, "the return's ward", s, "1", true)
+}
