@@ -1,7 +1,7 @@
 # Changed checks since 0.5.0, the third reading
 
 This follows [changed-checks-0.6.0-later.md](changed-checks-0.6.0-later.md). A model that wrote none of these changes read 50e2ea46, and the removed
-and altered lines of tests, checkers and the manual from ebc62d78 to ff4a0c28. What it added has had no second reader.
+and altered lines of tests, checkers and the manual from ebc62d78 to 55ac1904. What it added has had no second reader.
 The browser tests and the outside check's stories were read, and not run.
 
 | The change | Verdict |
