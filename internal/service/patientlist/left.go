@@ -24,14 +24,14 @@ var (
 		"ingresado", "ingresada", "still admitted", "ongoing", "not yet", "faux", "falso", "vivant", "vivante", "vivo", "viva",
 		"none", "nil", "not discharged", "not yet discharged", "still in", "still here", "admitted to ward", "under treatment", "in treatment",
 		"non sorti", "non sortie", "toujours hospitalise", "toujours hospitalisee"}
-	// undecided is said of a patient in care, except under "Cause of death".
+	// undecided is said of a patient in care, except under a heading of death.
 	undecided = []string{"pending", "tbd", "tbc", "en cours", "pendiente"}
 	// hasLeft is for a column that may say anything, such as "left leg" or "referred by the clinic".
-	hasLeft = regexp.MustCompile(`^(patient |pt |self[- ])?(` +
+	hasLeft = regexp.MustCompile(`^(\d{1,2} ?[-=.:)] ?)?(patient |pt |self[- ])?(` +
 		`(` + goneWords + `|expired|doa|dama|lama|passed away|brought in dead|(sent|went|gone) home|dad[oa] de alta)\b|` +
 		`(home|left|transferred|referred|sorti|sortie|transferee?|trasladad[oa]|alta|ama|rip|mort|morte|dcd)` +
 		`(\W*$|[/(]|\W+(\d{1,4}[-/.]\d|(out|to|on|ama|against|without|(the )?hospital|le|vers|contre|el|a|al|medica|voluntaria)\b))|` +
-		`transfer out\b)`)
+		`transfer out\b|transferred - )`)
 	// leftCode is a status of one word, however it goes on: "DischargedHome", "Referred:MSF".
 	leftCode = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|absconded|sorti)[^ ]*$`)
 	// withinHospital begins as hasLeft does, but goes no further than a colleague or a room.
@@ -96,8 +96,12 @@ func leftError(cell string) error {
 
 // checkInCare keeps someone who has left from being put on a ward's board.
 func checkInCare(heading, cell string) error {
+	words := headingWords(heading)
+	ofDeath := deathHeading.MatchString(words)
 	switch said := cellWords(cell); {
-	case slices.Contains(inCare, said), slices.Contains(undecided, said) && !strings.HasPrefix(headingWords(heading), "caus"):
+	case ofDeath && (strings.HasSuffix(said, " ward") || said == "in hospital") && strings.HasPrefix(words, "place "):
+		return leftError(cell)
+	case slices.Contains(inCare, said), slices.Contains(undecided, said) && !ofDeath:
 		return nil
 	case saysLeft(said) || isLeftCode(cell) || slices.Contains(yesWords, said) || strings.ContainsFunc(said, unicode.IsDigit):
 		return leftError(cell)

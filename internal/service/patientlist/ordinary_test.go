@@ -22,6 +22,15 @@ func TestAStatusInCodeSaysThatAPatientHasLeft(t *testing.T) {
 	readAs(t, lists)
 }
 
+func TestADeathWithDetailsToComeOrANumberedStatusIsNotBroughtIn(t *testing.T) {
+	lists := map[string]string{"ID,Status\n1,1 - Admitted": "1 note=Status: 1 - Admitted"}
+	for _, c := range [][2]string{{"Date of death", "TBC"}, {"Date de décès", "en cours"}, {"Place of death", "on ward"},
+		{"Status", "2 - Died"}, {"Status", "4=Discharged"}, {"Status", "Transferred - Mercy Hospital"}} {
+		lists["ID,"+c[0]+"\n1,"+c[1]] = "line 2: " + c[0] + ": …"
+	}
+	readAs(t, lists)
+}
+
 func TestUsualWordsForAPatientInCareRefuseNoRow(t *testing.T) {
 	lists := map[string]string{}
 	for _, c := range [][2]string{{"Discharge notes", "likely in 2-3 days"}, {"Discharge medication", "paracetamol 1-2 tabs"},
