@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -28,7 +29,8 @@ func (w *passage) holdBackDischarges() (moved bool) {
 		case len(passed) == 0:
 		case registered && ended && !discharge.Died(): // an earlier stay, copied from paper
 		case registered && !discharge.Died() && w.returnedBefore(passed, i):
-		case registered && !discharge.Died() && (mayEndEarlierStay(discharge, w.ordered[i-1], passed) || w.mayEndOwnStay(i, passed)):
+		case registered && !discharge.Died() && (mayEndEarlierStay(discharge, w.ordered[i-1], passed) || w.mayEndOwnStay(i, passed) ||
+			w.mayMendDischarge(discharge, passed[0])):
 			w.doubtful = append(w.doubtful, discharge)
 		default:
 			for _, r := range passed {
@@ -131,6 +133,29 @@ func (w *passage) mayEndOwnStay(i int, passed history) bool {
 		}
 	}
 	return registered && mayEndEarlierStay(discharge, previous, passed)
+}
+
+// mayMendDischarge reports whether a discharge is dated nearer to an earlier one than to a return from that. The earlier
+// one may have been struck since the return.
+func (w *passage) mayMendDischarge(discharge, back *Record) bool {
+	if w.placings == nil {
+		w.placings = slices.DeleteFunc(slices.Clone(w.chart), func(r *Record) bool {
+			return r.Missing || !slices.Contains([]string{KindRegister, KindMove, KindDischarge, KindCorrection}, r.Kind)
+		})
+	}
+	before := sort.Search(len(w.placings), func(i int) bool { return !w.placings[i].before(back) })
+	var old *Record
+	for _, r := range tail(w.placings[:before], reach(len(w.placings))) {
+		switch {
+		case r.Kind == KindDischarge && (r.stands() || old == nil):
+			old = r
+		case old == nil:
+		case r.Kind == KindCorrection && old.Struck && r.Ref("target") == old.ID, r.stands() && r.arrives(false) && r.careTime() >= old.careTime():
+			old = nil
+		}
+	}
+	return old != nil && old != discharge && back.comesAfter(old) && old.careTime() <= back.careTime() &&
+		discharge.At()-old.careTime() < back.careTime()-discharge.At()
 }
 
 // unsettled gives the doubtful discharges that no later change of place has been written knowing.

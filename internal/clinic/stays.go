@@ -52,6 +52,7 @@ type passage struct {
 	passedOver comeback
 	rearrivals rearrivals
 	lastFor    map[string]*comeback // by band, once worked out
+	placings   history              // the chart's registrations, moves, discharges and corrections, struck ones too, once needed
 	// named has the moves whose bodies are missing too, if there are any. Where they led is not known, but when they came is.
 	named *passage
 }

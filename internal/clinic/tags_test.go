@@ -1,6 +1,8 @@
 package clinic_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,4 +216,62 @@ func TestATagThatIsMergedBeforeItsTriageIsAReturn(t *testing.T) {
 	expectOnBoard(t, "long after the merge", s, "w2", false)
 	s.Write(2, "P", "triage", `{"category":"red","at":%d}`, ago(s, day))
 	expectOnBoard(t, "from paper, dated at the merge", s, "w2", true)
+}
+
+func TestMergingASlipFromTheLastStayBeginsNoOther(t *testing.T) {
+	for _, c := range []struct {
+		timed   bool // the discharge
+		reading time.Duration
+		back    bool
+	}{{true, 60 * time.Hour, false}, {false, 60 * time.Hour, false}, {true, time.Hour, true}, {false, time.Hour, true}} {
+		for kind, body := range map[string]string{"triage": `{"category":"red"}`, "drug_order": `{"drug":"aspirin"}`} {
+			s := admitted()
+			s.Now = s.Now.Add(3 * day)
+			if c.timed {
+				s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 2*day))
+			} else {
+				s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+			}
+			s.Write(2, "T", "vitals", `{"pulse":80,"at":%d}`, ago(s, c.reading))
+			s.Write(2, "T P", "merge", `{"into":"P"}`)
+			s.Write(2, "P", kind, "%s", body)
+			expectOnBoard(t, fmt.Sprint(c, kind), s, "w2", c.back)
+		}
+	}
+}
+
+func TestMendingTheLastStaysDischargeEndsNoReturn(t *testing.T) {
+	for _, way := range []string{"move", "tag", "move on a tag"} {
+		for _, struck := range []bool{false, true} {
+			for _, when := range []time.Duration{-time.Hour, 0, time.Hour} {
+				s := admitted()
+				s.Now = s.Now.Add(3 * day)
+				left := ago(s, 2*day)
+				old := s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, left)
+				switch way {
+				case "move":
+					s.Write(2, "P", "move", `{"ward":"w2"}`)
+				case "tag":
+					s.Write(2, "T", "vitals", `{"pulse":99}`)
+				default:
+					s.Write(2, "T", "move", `{"ward":"w2"}`)
+				}
+				if way != "move" {
+					s.Write(2, "T P", "merge", `{"into":"P"}`)
+				}
+				s.Write(2, "P", "triage", `{"category":"red"}`)
+				s.Write(2, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+				if struck {
+					s.Write(1, "P", "correction", `{"target":%q}`, old)
+				}
+				s.Write(1, "P", "discharge", `{"outcome":"transferred","at":%d}`, left+when.Milliseconds())
+				what := fmt.Sprint(way, " ", struck, " ", when)
+				p := expectOnBoard(t, what, s, "w2", true)
+				equal(t, what, []any{p.Triage.Category, slices.ContainsFunc(p.Due, func(d clinic.Due) bool { return d.Drug == "insulin" }),
+					slices.Contains(openKinds(p.Alerts), "place")}, []any{"red", true, true})
+				s.Write(2, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
+				expectOnBoard(t, what+", and gone again", s, "w2", false)
+			}
+		}
+	}
 }

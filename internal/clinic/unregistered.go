@@ -72,9 +72,14 @@ func (p person) signsOfReturn() history {
 		if alwaysRead(r) {
 			since = append(since, r.band())
 		}
+		if r.first && discharge != nil && r.predates(discharge) {
+			used[r.band()] = true
+		}
 		switch {
 		case r.Missing:
-		case r.Kind == KindDischarge && r.stands():
+		case r.Kind == KindCorrection && discharge != nil && discharge.Struck && r.Ref("target") == discharge.ID:
+			discharge, opened = nil, nil
+		case r.Kind == KindDischarge && (r.stands() || discharge == nil): // one that is struck later may be typed again
 			for _, band := range since {
 				used[band] = true
 			}
@@ -93,6 +98,16 @@ func (p person) signsOfReturn() history {
 		}
 	}
 	return weave(p.onTags(KindTriage, KindOrder), tail(signs, leastReach))
+}
+
+// predates reports whether a record that was typed after a discharge is dated in the stay that it ended. A discharge
+// with no time may have been forgotten until the patient came back, so care at the door can be dated shortly before it.
+func (r *Record) predates(discharge *Record) bool {
+	left := discharge.careTime()
+	if !discharge.doneEarlier() {
+		left -= beforeArrival.Milliseconds()
+	}
+	return r.stands() && r.doneEarlier() && r.careTime() < left
 }
 
 // impliedArrivals stands in for the registration of each tag that a patient came back under.
