@@ -99,6 +99,18 @@ func (s *Server) checkBoots(h *client, boots []uint64) error {
 	return cmp.Or(s.announce(*change), admission.ErrNotYet)
 }
 
+// restateClones has the roll call go on waiting for the second devices that this server has heard for itself.
+func (s *Server) restateClones() {
+	if s.terms.Open() == 0 || !s.roster.AnyServerRevoked() {
+		return
+	}
+	for _, h := range s.clients.All {
+		if change := s.members.clones.Restate(h, s.roster); change != nil {
+			_ = s.announce(*change) // the term is open, so it cannot fail
+		}
+	}
+}
+
 func (s *Server) seat(c *session, h *client) {
 	if h.Session != nil {
 		s.drop(h.Session)

@@ -30,6 +30,7 @@ func (s *Server) openTerm() {
 		_ = s.addAddress(url) // the term is open, so it cannot fail
 	}
 	s.publishHandoverKey()
+	s.restateClones()
 	for _, c := range sessions {
 		s.welcome(c)
 	}
@@ -146,6 +147,7 @@ func (s *Server) rosterChanged() {
 	if s.roster.AnyServerRevoked() && s.history.Runs.Withhold(s.history.Excludes) {
 		s.mustReload = true
 	}
+	s.restateClones()
 }
 
 // announce records a change that every phone should have at once.
