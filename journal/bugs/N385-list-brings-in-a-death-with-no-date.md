@@ -7,3 +7,7 @@
 **Fix.** They mean that under no heading of death. The tester's three older cases are refused too: "Place of death: on ward", a numbered status such as "2 - Died", and "Transferred - Mercy Hospital".
 
 **Test.** `TestADeathWithDetailsToComeOrANumberedStatusIsNotBroughtIn`. **Cost.** None known.
+
+**What that caused, since fixed.** "3 - Referred to surgeon" and "Transferred - in" were refused. The next tester found it, and "2 Died" too.
+
+**Still open (N395).** "DOD: TBD" and a status of "D - Died" are brought in. No fix has been tried. `TestADeathUnderAnyCodeIsNotBroughtIn` is expected to fail.

@@ -15,6 +15,8 @@ import (
 const (
 	deathWords = `died|dead|death|deceased|deces|deceso|decedee?|fallecid[oa]|fallecio|fallecimiento|defuncion|muert[oae]`
 	goneWords  = deathWords + `|discharged|absconded|egresad[oa]`
+	// codeNumber may come before a status: "2 - Died", "(2) Died".
+	codeNumber = `(\(?\d{1,2}[-=.:) ]+)?`
 )
 
 // What a cell may say of whether a patient is still here.
@@ -27,7 +29,7 @@ var (
 	// undecided is said of a patient in care, except under a heading of death.
 	undecided = []string{"pending", "tbd", "tbc", "en cours", "pendiente"}
 	// hasLeft is for a column that may say anything, such as "left leg" or "referred by the clinic".
-	hasLeft = regexp.MustCompile(`^(\d{1,2} ?[-=.:)] ?)?(patient |pt |self[- ])?(` +
+	hasLeft = regexp.MustCompile(`^` + codeNumber + `(patient |pt |self[- ])?(` +
 		`(` + goneWords + `|expired|doa|dama|lama|passed away|brought in dead|(sent|went|gone) home|dad[oa] de alta)\b|` +
 		`(home|left|transferred|referred|sorti|sortie|transferee?|trasladad[oa]|alta|ama|rip|mort|morte|dcd)` +
 		`(\W*$|[/(]|\W+(\d{1,4}[-/.]\d|(out|to|on|ama|against|without|(the )?hospital|le|vers|contre|el|a|al|medica|voluntaria)\b))|` +
@@ -35,7 +37,7 @@ var (
 	// leftCode is a status of one word, however it goes on: "DischargedHome", "Referred:MSF".
 	leftCode = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|absconded|sorti)[^ ]*$`)
 	// withinHospital begins as hasLeft does, but goes no further than a colleague or a room.
-	withinHospital = regexp.MustCompile(`^(referred to (the |an? )?(surgeons?|physio(therapy|therapist)?|dieti[ct]ian|nutritionist|an(a)?esthetist|` +
+	withinHospital = regexp.MustCompile(`^` + codeNumber + `(transferred - (in|from .*)|referred to (the |an? )?(surgeons?|physio(therapy|therapist)?|dieti[ct]ian|nutritionist|an(a)?esthetist|` +
 		`psychologist|counsell?or|social worker)|(left|transferred) to (the )?(theatre|theater|x-?ray))\W*$`)
 	// amount looks like a date, but for its unit: "2-3 days", "1/2 tab".
 	amount = regexp.MustCompile(`(^| )(\d{1,3}-\d{1,3} ?(days|weeks|wks|months|h|hrs|hours|jours|semaines|dias|semanas|horas|times)|` +

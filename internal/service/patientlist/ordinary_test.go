@@ -23,9 +23,12 @@ func TestAStatusInCodeSaysThatAPatientHasLeft(t *testing.T) {
 }
 
 func TestADeathWithDetailsToComeOrANumberedStatusIsNotBroughtIn(t *testing.T) {
-	lists := map[string]string{"ID,Status\n1,1 - Admitted": "1 note=Status: 1 - Admitted"}
+	lists := map[string]string{}
+	for _, cell := range []string{"1 - Admitted", "3 - Referred to surgeon", "Transferred - in", "Transferred - from Mercy"} {
+		lists["ID,Status\n1,"+cell] = "1 note=Status: " + cell
+	}
 	for _, c := range [][2]string{{"Date of death", "TBC"}, {"Date de décès", "en cours"}, {"Place of death", "on ward"},
-		{"Status", "2 - Died"}, {"Status", "4=Discharged"}, {"Status", "Transferred - Mercy Hospital"}} {
+		{"Status", "2 - Died"}, {"Status", "2 Died"}, {"Status", "(2) Died"}, {"Status", "4=Discharged"}, {"Status", "Transferred - Mercy Hospital"}} {
 		lists["ID,"+c[0]+"\n1,"+c[1]] = "line 2: " + c[0] + ": …"
 	}
 	readAs(t, lists)
@@ -87,4 +90,13 @@ func TestACellOfSeveralLinesIsNotTakenForRows(t *testing.T) {
 func TestACellWhoseLinesLookLikeRowsIsRead(t *testing.T) {
 	got := understood("ID,Name,Allergies\nP-1,Ada,\"penicillin,sulfa\nlatex,iodine,nuts\"", "")
 	knownbug.Expect(t, "N384", strings.Contains(got, "name=Ada"), "the list gives %q", got)
+}
+
+func TestADeathUnderAnyCodeIsNotBroughtIn(t *testing.T) {
+	for _, list := range []string{"ID,DOD\n1,TBD", "ID,Status\n1,D - Died"} {
+		t.Run(list, func(t *testing.T) {
+			got := understood(list, "")
+			knownbug.Expect(t, "N395", strings.HasPrefix(got, "line 2: "), "the list gives %q", got)
+		})
+	}
 }
