@@ -223,7 +223,7 @@ func TestMergingASlipFromTheLastStayBeginsNoOther(t *testing.T) {
 		timed   bool // the discharge
 		reading time.Duration
 		back    bool
-	}{{true, 60 * time.Hour, false}, {false, 60 * time.Hour, false}, {true, time.Hour, true}, {false, time.Hour, true}} {
+	}{{true, 60 * time.Hour, false}, {true, time.Hour, true}, {false, time.Hour, true}, {false, 7 * time.Hour, true}} {
 		for kind, body := range map[string]string{"triage": `{"category":"red"}`, "drug_order": `{"drug":"aspirin"}`} {
 			s := admitted()
 			s.Now = s.Now.Add(3 * day)

@@ -101,13 +101,9 @@ func (p person) signsOfReturn() history {
 }
 
 // predates reports whether a record that was typed after a discharge is dated in the stay that it ended. A discharge
-// with no time may have been forgotten until the patient came back, so care at the door can be dated shortly before it.
+// with no time may have been forgotten until the patient came back, so nothing is known to be dated before that.
 func (r *Record) predates(discharge *Record) bool {
-	left := discharge.careTime()
-	if !discharge.doneEarlier() {
-		left -= beforeArrival.Milliseconds()
-	}
-	return r.stands() && r.doneEarlier() && r.careTime() < left
+	return discharge.doneEarlier() && r.stands() && r.doneEarlier() && r.careTime() < discharge.careTime()
 }
 
 // impliedArrivals stands in for the registration of each tag that a patient came back under.

@@ -1,0 +1,92 @@
+package clinic_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
+)
+
+// leftTwoDaysAgo has a stay that began three days ago, and whose discharge has its time.
+func leftTwoDaysAgo() (s *clinictest.Story, dischargeAgain func()) {
+	s = admitted()
+	s.Now = s.Now.Add(3 * day)
+	left := ago(s, 2*day)
+	dischargeAgain = func() { s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, left) }
+	dischargeAgain()
+	return s, dischargeAgain
+}
+
+func TestNoReturnIsLostToTheLastStaysDischarge(t *testing.T) {
+	for name, tell := range map[string]func() *clinictest.Story{
+		"typed again between a tag's merge and its triage": func() *clinictest.Story {
+			s, dischargeAgain := leftTwoDaysAgo()
+			s.Write(2, "T", "vitals", `{"pulse":99}`)
+			s.Write(2, "T P", "merge", `{"into":"P"}`)
+			dischargeAgain()
+			s.Write(2, "P", "triage", `{"category":"red"}`)
+			return s
+		},
+		"dated after a tag's first record, though not its second": func() *clinictest.Story {
+			s, _ := leftTwoDaysAgo()
+			s.Write(2, "T", "note", `{"at":%d}`, ago(s, 50*time.Hour))
+			s.Write(2, "T", "vitals", `{"pulse":99}`)
+			s.Write(2, "T P", "merge", `{"into":"P"}`)
+			s.Write(2, "P", "triage", `{"category":"red"}`)
+			return s
+		},
+		"forgotten, before a move that is dated an hour back": func() *clinictest.Story {
+			s := admitted()
+			s.Now = s.Now.Add(3 * day)
+			s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+			s.Write(2, "P", "move", `{"ward":"w2","at":%d}`, ago(s, time.Hour))
+			s.Write(2, "P", "triage", `{"category":"red"}`)
+			return s
+		},
+		"typed again, of a stay with no registration": func() *clinictest.Story {
+			s := clinictest.New()
+			s.Write(1, "P", "move", `{"ward":"w1"}`)
+			s.Now = s.Now.Add(3 * day)
+			left := ago(s, 2*day)
+			s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, left)
+			s.Write(2, "P", "register", `{"ward":"w2","admit":true}`)
+			s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, left)
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := patient(t, tell(), "P")
+			knownbug.Expect(t, "N393", p.InCare(), "the patient is on no board, with the alerts %v", p.Alerts)
+		})
+	}
+}
+
+func TestPaperworkBringsNobodyBack(t *testing.T) {
+	t.Run("a slip, after a discharge with no time", func(t *testing.T) {
+		s := admitted()
+		s.Now = s.Now.Add(3 * day)
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Write(2, "T", "vitals", `{"pulse":80,"at":%d}`, ago(s, 60*time.Hour))
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		s.Write(2, "P", "triage", `{"category":"red"}`)
+		p := patient(t, s, "P")
+		knownbug.Expect(t, "N394", !p.InCare(), "the patient is on the boards, with the alerts %v", p.Alerts)
+	})
+	t.Run("a slip whose reading is struck", func(t *testing.T) {
+		s, _ := leftTwoDaysAgo()
+		reading := s.Write(2, "T", "vitals", `{"pulse":99,"at":%d}`, ago(s, 60*time.Hour))
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		s.Write(2, "P", "correction", `{"target":%q}`, reading)
+		s.Write(2, "P", "triage", `{"category":"red"}`)
+		p := patient(t, s, "P")
+		knownbug.Expect(t, "N394", !p.InCare(), "the patient is on the boards, with the alerts %v", p.Alerts)
+	})
+	t.Run("a move with no time, though the discharge is typed again", func(t *testing.T) {
+		s, dischargeAgain := leftTwoDaysAgo()
+		s.Write(1, "P", "move", `{"ward":"w1","bed":"2"}`)
+		dischargeAgain()
+		p := patient(t, s, "P")
+		knownbug.Expect(t, "N394", !p.InCare(), "the patient is on the boards, with the alerts %v", p.Alerts)
+	})
+}
