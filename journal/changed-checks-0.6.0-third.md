@@ -1,7 +1,7 @@
 # Changed checks since 0.5.0, the third reading
 
 This follows [changed-checks-0.6.0-later.md](changed-checks-0.6.0-later.md). A model that wrote none of these changes read 50e2ea46, and the removed
-and altered lines of tests, checkers and the manual from ebc62d78 to 55ac1904. What it added has had no second reader.
+and altered lines of tests, checkers and the manual from ebc62d78 to 55ac1904. A second model read what it added: see the end.
 The browser tests and the outside check's stories were read, and not run.
 
 | The change | Verdict |
@@ -23,3 +23,14 @@ The browser tests and the outside check's stories were read, and not run.
 | The other Go tests | Helpers, signatures and added cases. |
 | The manual | It promises less in four places, each the cost of a fix: `phones_needed` can be all but two after a write-off, a phone with read errors refuses a form that it may have recorded, an API write's second stamp can raise a dispute (N353, open), and more rows of lists are refused. An act after a closing may stay pending, and an author may be unknown, where it had given wrong answers. The other limits are narrower. |
 | 50e2ea46 | Stricter. The stalled caller now obeys any deadline, and the boot test only changes its peer's address. |
+
+A second model, which wrote none of these changes either, read those from 55ac1904 to 0174872f, and the first reader's own tests. It ran only the new tests in `clinic`.
+
+| The change | Verdict |
+| --- | --- |
+| `TestMergingASlipFromTheLastStayBeginsNoOther` (N390) | **Looser, and justified.** The case of a discharge with no time was not wrong. It became N394's expected failure when its fix was undone for hiding a red patient, as step 3 allows, and a new case holds that return. But the expected failure tries only a triage, and only the chart: the drug order and the boards' list are no longer checked for it, and the README's row names no order. |
+| `TestADeathWithDetailsToComeOrANumberedStatusIsNotBroughtIn` (N385) | Stricter. Every case is kept, and five are added. No other existing test or checker changed. |
+| `docs/identity.md`, a merged tag | Narrower, for N390's fix. Its cost is a case of N393. It does not say that "dated in the stay that ended" needs a discharge with an `at` (N394). |
+| `docs/identity.md`, a mended discharge | Stricter, but "however the patient came back" promises more than holds while N393 is open. |
+| The first reader's tests (c247475c, 07788dd2) | Stricter: they only add checks. The slow disk's test is the deleted one, byte for byte. The test of `phone run` asks that the split's term is in `seen`, not how far. |
+| The README's known issues | Each of the 23 rows names a test that is expected to fail under its id, N33's as a `todo`. No Go test is marked under another id. |
