@@ -34,3 +34,5 @@ A second model, which wrote none of these changes either, read those from 55ac19
 | `docs/identity.md`, a mended discharge | Stricter, but "however the patient came back" promises more than holds while N393 is open. |
 | The first reader's tests (c247475c, 07788dd2) | Stricter: they only add checks. The slow disk's test is the deleted one, byte for byte. The test of `phone run` asks that the split's term is in `seen`, not how far. |
 | The README's known issues | Each of the 23 rows names a test that is expected to fail under its id, N33's as a `todo`. No Go test is marked under another id. |
+
+The case of an order, and the look at the boards, have since been put back in N394's test.

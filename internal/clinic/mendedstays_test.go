@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/harness/knownbug"
 )
@@ -63,16 +64,21 @@ func TestNoReturnIsLostToTheLastStaysDischarge(t *testing.T) {
 }
 
 func TestPaperworkBringsNobodyBack(t *testing.T) {
-	t.Run("a slip, after a discharge with no time", func(t *testing.T) {
-		s := admitted()
-		s.Now = s.Now.Add(3 * day)
-		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
-		s.Write(2, "T", "vitals", `{"pulse":80,"at":%d}`, ago(s, 60*time.Hour))
-		s.Write(2, "T P", "merge", `{"into":"P"}`)
-		s.Write(2, "P", "triage", `{"category":"red"}`)
-		p := patient(t, s, "P")
-		knownbug.Expect(t, "N394", !p.InCare(), "the patient is on the boards, with the alerts %v", p.Alerts)
-	})
+	for kind, body := range map[string]string{"triage": `{"category":"red"}`, "drug_order": `{"drug":"aspirin"}`} {
+		t.Run("a slip after a discharge with no time, and a "+kind, func(t *testing.T) {
+			s := admitted()
+			s.Now = s.Now.Add(3 * day)
+			s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+			s.Write(2, "T", "vitals", `{"pulse":80,"at":%d}`, ago(s, 60*time.Hour))
+			s.Write(2, "T P", "merge", `{"into":"P"}`)
+			s.Write(2, "P", kind, "%s", body)
+			brief, _ := site(s).Within(s.Thin, clinic.Whereabouts)
+			listed, _, err := brief.AnyInCare("P")
+			equal(t, "the error", err, nil)
+			p := patient(t, s, "P")
+			knownbug.Expect(t, "N394", !listed && !p.InCare(), "the patient is on the boards, with the alerts %v", p.Alerts)
+		})
+	}
 	t.Run("a slip whose reading is struck", func(t *testing.T) {
 		s, _ := leftTwoDaysAgo()
 		reading := s.Write(2, "T", "vitals", `{"pulse":99,"at":%d}`, ago(s, 60*time.Hour))
