@@ -10,4 +10,4 @@
 
 **What that caused, since fixed.** "3 - Referred to surgeon" and "Transferred - in" were refused. The next tester found it, and "2 Died" too.
 
-**Still open (N395).** "DOD: TBD" and a status of "D - Died" are brought in. No fix has been tried. `TestADeathUnderAnyCodeIsNotBroughtIn` is expected to fail.
+A death under a code, such as "D - Died", is [N395](N395-list-brings-in-a-death-under-a-code.md).

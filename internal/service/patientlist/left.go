@@ -36,6 +36,13 @@ var (
 		`transfer out\b|transferred - )`)
 	// leftCode is a status of one word, however it goes on: "DischargedHome", "Referred:MSF".
 	leftCode = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|absconded|sorti)[^ ]*$`)
+	// laterDeath comes after a code or another word: "D - Died", "Closed (deceased)", "X dead".
+	laterDeath = regexp.MustCompile(`(^\w |[-=.:,;/(\[)\]] *)(patient |pt )?(` + deathWords + `|expired)(\W*$| *[(\d]| - | (on|in|at|le|el) )`)
+	// codedLeft is another way of leaving, after a code: "H - Sent home".
+	codedLeft = regexp.MustCompile(`^[(\[]?([a-z]{1,3}\d{0,2}|\d{3}) *[-=.:)\]] *` +
+		`(discharged|absconded|egresad[oa]|transferred|dama|lama|(sent|went|gone) home|home\W*$|left (ama|against))\b`)
+	// notTheirDeath denies one, or is of someone or something else.
+	notTheirDeath = regexp.MustCompile(`\b(no|not|non|near|widow\w*|baby|infant|twin|fo?etus|iufd?|son|daughter|brother|sister|partner|pulp|tissue)\b`)
 	// withinHospital begins as hasLeft does, but goes no further than a colleague or a room.
 	withinHospital = regexp.MustCompile(`^` + codeNumber + `(transferred - (in|from .*)|referred to (the |an? )?(surgeons?|physio(therapy|therapist)?|dieti[ct]ian|nutritionist|an(a)?esthetist|` +
 		`psychologist|counsell?or|social worker)|(left|transferred) to (the )?(theatre|theater|x-?ray))\W*$`)
@@ -63,6 +70,8 @@ var (
 	aliveHeading = regexp.MustCompile(`^(alive|vivant|vivo)$`)
 	// statusHeading is of a column that may say anything, and so may say that.
 	statusHeading = regexp.MustCompile(`\b(status|statut|estado|etat|condition|devenir|evolution|evolucion|desenlace)\b`)
+	// onlyStatus is not of a marriage or a limb, so that D may be for died or discharged.
+	onlyStatus = regexp.MustCompile(`^((patient|vital|current|final|discharge) )?status$`)
 )
 
 func isOutcomeHeading(heading string) bool {
@@ -82,6 +91,28 @@ func saysLeft(said string) bool {
 func isLeftCode(cell string) bool {
 	code := clinic.Fold(cell)
 	return leftCode.MatchString(code) && code != "homeless"
+}
+
+// mayBeCodeForLeft is for a cell of a status that does not say so plainly.
+func mayBeCodeForLeft(heading, said string) bool {
+	if notLeaving.MatchString(heading) {
+		return false
+	}
+	if code := codedLeft.FindStringSubmatchIndex(said); code != nil {
+		return !notTheirDeath.MatchString(said[code[2]:code[3]]) && saysLeft(said[code[4]:])
+	}
+	if at := laterDeath.FindStringIndex(said); at != nil {
+		return !notTheirDeath.MatchString(said[:at[0]]) && !notLeaving.MatchString(said[:at[0]])
+	}
+	return said == "d" && onlyStatus.MatchString(heading)
+}
+
+// mayBeDeath is for a cell under a heading of death that is not known. DOD may also be a date of discharge.
+func mayBeDeath(heading, said string) bool {
+	if plain, _ := plainHeading(heading); plain == "dod" {
+		return !isBlank(outcome, said) && !slices.Contains(inCare, said)
+	}
+	return deathHeading.MatchString(headingWords(heading)) && slices.Contains(undecided, said)
 }
 
 // hasDate takes any numbers that could be one for a date of death.
@@ -121,10 +152,12 @@ func checkMayHaveLeft(heading, cell string) error {
 	switch {
 	case status && (saysLeft(said) || isLeftCode(cell)):
 		return leftError(cell)
+	case status && mayBeCodeForLeft(words, said):
+		return fmt.Errorf("%q may say that this patient has left; if it does not, write it in other words", cell)
 	case leaving && notLeaving.MatchString(words):
 	case (leaving || status) && sheet.IsDitto(cell):
 		return dittoError(cell)
-	case leaving && (saysLeft(said) || slices.Contains(yesWords, said) || hasDate(words, said)),
+	case leaving && (saysLeft(said) || slices.Contains(yesWords, said) || hasDate(words, said)), mayBeDeath(heading, said),
 		aliveHeading.MatchString(rest) && (saysLeft(said) || slices.Contains(noWords, said)):
 		return fmt.Errorf("%q may say that this patient has left; if it does not, give the column another heading", cell)
 	}

@@ -93,10 +93,26 @@ func TestACellWhoseLinesLookLikeRowsIsRead(t *testing.T) {
 }
 
 func TestADeathUnderAnyCodeIsNotBroughtIn(t *testing.T) {
-	for _, list := range []string{"ID,DOD\n1,TBD", "ID,Status\n1,D - Died"} {
-		t.Run(list, func(t *testing.T) {
-			got := understood(list, "")
-			knownbug.Expect(t, "N395", strings.HasPrefix(got, "line 2: "), "the list gives %q", got)
-		})
+	lists := map[string]string{}
+	for _, cell := range []string{"D - Died", "D-Died", "D Died", "(D) Died", "[X] Dead", "DD: Deceased", "D=Décédé", "F - Fallecido", "103 - Died",
+		"E - Expired", "Inactive - Deceased", "Closed (died)", "OUT/Dead", "D - Died on ward", "D - Died 3/1", "D - Died (sepsis)", "D_Died",
+		"D - Patient died", "D", "DC - Discharged", "T - Transferred out", "H - Home"} {
+		lists["ID,Status\n1,"+cell] = `line 2: Status: "` + cell + `" may say that this patient has left…`
 	}
+	for _, c := range [][2]string{{"DOD", "TBD"}, {"DOD", "last night"}, {"D.O.D.", "3/1"}, {"DOD (dd/mm/yyyy)", "TBC"}, {"Death certificate", "pending"}} {
+		lists["ID,"+c[0]+"\n1,"+c[1]] = "line 2: " + c[0] + `: "` + c[1] + `" may say that this patient has left…`
+	}
+	readAs(t, lists)
+}
+
+func TestACodeForAPatientInCareRefusesNoRow(t *testing.T) {
+	lists := map[string]string{}
+	for _, c := range [][2]string{{"Status", "A - Admitted"}, {"Status", "D - Delayed"}, {"Status", "Non-deceased"}, {"Status", "Not dead"},
+		{"Status", "Not-discharged"}, {"Status", "T - Transferred - in"}, {"Status", "R - Referred to surgeon"}, {"Status", "H - Home oxygen"},
+		{"Condition", "Leg - left"}, {"Condition", "Burn - dead tissue"}, {"Condition", "near-death"}, {"Condition", "Stable; baby - died"},
+		{"Condition", "Stable (mother: deceased)"}, {"Marital status", "D"}, {"Marital status", "Widow (deceased)"}, {"Father's status", "D - Died"},
+		{"DOD", "-"}, {"DOD", "N/A"}, {"DOD", "alive"}, {"DOD", "still admitted"}, {"Expected DOD", "TBD"}, {"DoD ID", "AB"}, {"Risk of death", "TBD"}} {
+		lists["ID,"+c[0]+"\n1,"+c[1]] = "1 note=" + c[0] + ": " + c[1]
+	}
+	readAs(t, lists)
 }
