@@ -17,6 +17,9 @@ each share: `TestAChartOfManyLongWristbandsCanBeReadWhole`.
 
 **What still gets 507.** A chart of so many such chains that one would be read over eight times, as at about fifty of 28 MiB. Without that bound the work
 grows with the square of their number, while the request holds all the memory of exports. `TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole` is expected to fail.
-And a chart of over 288 MiB while a rebuild holds back some of its entries, which passes: only entries that are kept can be told to be in doubt. That has no test.
+And a chart of over 288 MiB while a rebuild holds back some of its entries, which passes: only entries that are kept can be told to be in doubt.
+We tried sending it all the same. Its timeline then had the entry that was held back, in a place that may be wrong, while its standing said that it was held back.
+A fix needs the ledger to tell the second reading what is in doubt, and the count of records to follow. That was not built.
+`TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack` is expected to fail. It demands that `?last` answers meanwhile, and that the whole chart comes once the rebuild ends.
 
 **Cost.** Such a chart is read three times, once to count it, and up to seventeen if it has over twelve long chains. None for other charts.

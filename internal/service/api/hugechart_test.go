@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
 )
 
 // siteOfSmallRooms reads no chart of over 1 MiB whole.
@@ -110,6 +112,43 @@ func TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole(t *testing.T) {
 		t.Fatalf("status %d: %s", answer.Code, answer.Body)
 	}
 	knownbug.Expect(t, "K31", answer.Code == http.StatusOK, "it is refused: %s", answer.Body)
+}
+
+func TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{SyncPeriod: time.Hour})
+	// The first of these is of a boot whose link is missing, so it may have been written after the second.
+	for _, id := range []event.ID{{Phone: 99, Boot: 2, Counter: 2}, {Phone: 99, Boot: 1, Counter: 1}} {
+		note := event.Event{ID: id, Entities: []event.Entity{{Type: "patient", Key: "P"}}, Kind: "note", Body: []byte(`{}`)}
+		check(s.api.peek(t.Context(), func(core *server.Server) { must(core.Import(note, 0)) }))
+	}
+	for range 20 {
+		s.write(0, line("P", "note", photo(100_000)))
+	}
+	s.await(v1+"status", fields{"events": "22"})
+	s.stop()
+	for _, p := range s.phones[1:] { // so that the roll call stays open
+		p.SetAwake(false)
+	}
+	s.serve()
+
+	const path = v1 + "charts/patient/P?partial"
+	heldBack := fields{"standing.state": "rebuilding", "standing.except": "held back", "records": "21"}
+	s.await(path, heldBack)
+	whole := gjson.Get(s.expect(request{path: path}, http.StatusOK, heldBack).Body.String(), "timeline")
+	s.api.lanes.abridgedWeight = 200_000
+	s.api.lanes.largestChart = 1 << 20
+	s.expect(request{path: path + "&last=1"}, http.StatusOK, fields{"timeline.0.id": whole.Get("20.id").Str})
+	answer := s.do(request{path: path})
+	if answer.Code != http.StatusInsufficientStorage && gjson.Get(answer.Body.String(), "timeline").Raw != whole.Raw {
+		t.Fatalf("status %d, and not the timeline that was read whole: %.600s", answer.Code, answer.Body)
+	}
+
+	for _, p := range s.phones[1:] {
+		p.SetAwake(true)
+	}
+	s.await(v1+"charts/patient/P", fields{"records": "22", "timeline.#": "22"})
+	knownbug.Expect(t, "K31", answer.Code == http.StatusOK, "it is refused until the rebuild ends: %s", answer.Body)
 }
 
 func TestAHugeChartThatWasSplitHasOnlyItsOwnRecords(t *testing.T) {
