@@ -10,6 +10,7 @@
 
 **What failed.** With the first mend alone the seed still failed. A doubted share whose read failed was left out of the guess in silence, and the guess was never made again.
 
-**Test.** `TestADecodedPageOutlivesAnyOneFailedRead`, `TestTheSharesOfAFileOutliveFailedReads`, and three stories. `decoded-under-failing-reads` is the seed's own, which drifted as the protocol changed and came to pass without the fix. So each mend has a short one that was seen to fail without it: `decoded-and-not-stored`, if `FinishDecoding` ignores the failed store, and `doubted-share-fails-to-read`, if the pile's decoder ignores the failed read.
+**Test.** `TestADecodedPageOutlivesAnyOneFailedRead`, `TestTheSharesOfAFileOutliveFailedReads`, `TestAGuessIsMadeAgainIfADoubtedShareCouldNotBeRead`, and three stories. `decoded-under-failing-reads` is the seed's own, which drifted as the protocol changed and came to pass without the fix. So each mend has a short one that was seen to fail without it: `decoded-and-not-stored`, if `FinishDecoding` ignores the failed store, and `doubted-share-fails-to-read`, if the pile's decoder ignores the failed read.
+Those two drifted in their turn, and now have other seeds. Fewer than a quarter of seeds show either fault, so they will drift again. The first test and the third each fail without one mend, whatever the timing.
 
 **Cost.** One more survey for each decode, within the usual pause between surveys.

@@ -147,3 +147,29 @@ func TestADoubtedShareOutlivesARestart(t *testing.T) {
 		t.Error("a right share and the start of the doubted one do not decode")
 	}
 }
+
+func TestAGuessIsMadeAgainIfADoubtedShareCouldNotBeRead(t *testing.T) {
+	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
+	spoil(&held[0], 0)
+	spoil(&held[2], Half-1)
+	disk, keys := memstore.New(), oneKey{signerOf(1).Secret.Key()}
+	p := OpenPile(disk)
+	for _, h := range held[:2] {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	if err := decodeFull(p); err == nil {
+		t.Fatal("a spoiled share has decoded")
+	}
+	for _, h := range held[1:] {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	disk.FailReads(func(string) bool { return true })
+	if err := decodeFull(p); err == nil {
+		t.Fatal("it has decoded without the doubted share")
+	}
+	disk.FailReads(func(string) bool { return false })
+	p.Unshelve(rereadEvery)
+	if len(p.Full()) == 0 || decodeFull(p) != nil {
+		t.Error("the block is not decoded once the share can be read")
+	}
+}
