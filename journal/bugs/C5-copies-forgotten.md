@@ -1,6 +1,6 @@
 # C5: `caught-up` without a clone's write, or that of a retired phone's copy
 
-- **Found by:** the simulator, seeds 38762341 and 38890263. A review found the causes, and that a restart loses the same notes.
+- **Found by:** the simulator, seeds 38762341 and 38890263. A review found the causes, and that a restart loses the same notes. They are also listed as K11 and K12.
 - **How it showed:** A server that had heard a second device with a phone's key later vouched for the line, with no exception, while that device had a write.
 - **Cause:** Boots were not stored during a rebuild, so a reload or a restart forgot them, and a failed read passed for "none heard". A copy of a retired phone was noted only if the server already knew of the retirement, and only in memory.
 - **Fix:** `admission` keeps both notes, and they are stored before the device's welcome. A device waits while they cannot be read. The record that ends a retirement names the erased device's boots, so the device that was last heard on the line can be told from it whenever the news comes.

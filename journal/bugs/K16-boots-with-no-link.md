@@ -9,3 +9,5 @@ Take an entry of boot P and a later entry of boot Q, with every event that linke
 `except` names the phone, and each chart whose order could be wrong says that it may lack entries, until the link comes.
 
 A restored phone cannot follow writes that it has no trace of. It no longer replaces them in silence, once the roster knows of the restore: see [K19](K19-copies-never-conflict.md).
+
+**Tests.** `TestOnlyAnUnlinkedBootBeforeAnotherIsInDoubt`, and the story `boots-with-no-link.txt`, which demands the exception.

@@ -8,3 +8,5 @@
 | `TestTheAuthorsOfWhatIsMissingAreAskedFirst` | It covers a handful of entries too. There a slow author goes before phones that wrote none. |
 | `TestAnIndexThatCouldNotBeMadeIsMadeAgain` | It makes the next phone's index, and demands that it names every entry. |
 | `TestTheBacklogsCopiesGoAheadOfSyncs` | Each keeper must be promised the whole backlog. |
+
+A reviewer (a model) who had not changed them read the three tests afterwards, and found that each demands what its row says.

@@ -6,7 +6,7 @@
 
 **Tests.** Three new mutants are caught: a new entry is not counted in the list, an old list passes for a fresh one, and a phone erases what the archive lacks.
 
-**It found** [N131](N131-closing-waits-for-unfetched-symbols.md), [N132](N132-too-few-void-shares-at-the-close.md) and [N134](N134-excluded-run-asked-once.md) in 2,200 schedules. N132 is open, and excused.
+**It found** [N131](N131-closing-waits-for-unfetched-symbols.md), [N132](N132-too-few-void-shares-at-the-close.md) and [N134](N134-excluded-run-asked-once.md) in 2,200 schedules. All three are fixed.
 
 **Excuses.** An archived write needs no phone. An act that is made after the closing need not outlive the server, as no phone is left to hold it. A copy of a phone need not erase itself.
 

@@ -13,4 +13,4 @@ An entry's only signature is its server's, and the thief has that key. Checkpoin
 
 **What the product does.** It loses nothing, and says so. Such entries are held for review and counted under `except`. Their phones keep them, and neither retire nor erase themselves at a close, until they are accepted and safe. The closing page counts those that the archive will lack. The roster's bound of 2,048 names is what stops a thief from filling every phone; beyond it the entries still come back with their phones, which the roll call waits for.
 
-**Test.** `core/server/excluded_test.go`, and the simulator's check that the history and the review have everything between them.
+**Test.** `TestSafeWritesThatARevocationExcludesReachReview`, and the simulator's check that the history and the review have everything between them.
