@@ -73,14 +73,12 @@ func (s Source) AnswerSeveral(asks []wire.AskChart) func() (*wire.Charts, error)
 // abridge fills in an answer with the entries that care needs and that the phone lacks.
 func abridge(out *wire.Chart, chart Chart, care census.Care, have census.Tally) {
 	history := chart.Entries
+	keep := slices.Repeat([]bool{true}, len(history))
 	if care != nil {
-		history = marked(history, care.Keep(out.Entity, history, out.Recent))
+		keep = care.Keep(out.Entity, history, out.Recent)
+		history = marked(history, keep)
 	}
-	if !slices.IsSortedFunc(history, byPosition) {
-		for i := range history {
-			out.Order = append(out.Order, history[i].Position)
-		}
-	}
+	out.Order = orderOf(chart.Entries, keep)
 	lacked := slices.DeleteFunc(slices.Concat(history, chart.seconds), func(e event.Entry) bool { return have.Has(&e, out.Entity) })
 	sent, left := fitting(lacked)
 	out.Pack(sent)
@@ -94,6 +92,30 @@ func abridge(out *wire.Chart, chart Chart, care census.Care, have census.Tally) 
 		out.Tally.Held = out.Tally.Held.Minus(tallyOf(out.Entity, left).Held) // so the phone asks again
 		out.MayLack = true
 	}
+}
+
+// orderOf lists the entries that are kept, and any that was stamped late, since the phone may have that from a sync.
+// After a late one comes the position that it goes ahead of, even if that is another chart's. It is nil if all of them rise.
+func orderOf(history []event.Entry, keep []bool) (order []event.Position) {
+	var ahead *event.Place // of the last that was listed, if it was late
+	for i := range history {
+		e := &history[i]
+		if !keep[i] && e.Moved == nil {
+			continue
+		}
+		if ahead != nil && ahead.Position != e.Position && (e.Moved == nil || e.Moved.Position != ahead.Position) {
+			order = append(order, ahead.Position)
+		}
+		order = append(order, e.Position)
+		ahead = e.Moved
+	}
+	if ahead != nil {
+		order = append(order, ahead.Position)
+	}
+	if slices.IsSortedFunc(order, event.Position.Compare) {
+		return nil
+	}
+	return order
 }
 
 func marked(entries []event.Entry, marks []bool) (kept []event.Entry) {

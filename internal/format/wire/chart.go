@@ -25,7 +25,7 @@ type Chart struct {
 	Seconds int    // how many of them are second stamps
 	// Tally is every entry that the chart stands for, whether it is here, was had already, or was left out as old.
 	Tally    census.Tally
-	Order    []event.Position // of the history, in the rare case that it is not that of the positions
+	Order    []event.Position // of the history, if an entry was stamped late, with the position that it goes ahead of
 	Standing string
 	MayLack  bool
 	Through  event.Position // the last that the server knew of

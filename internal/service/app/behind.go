@@ -24,6 +24,7 @@ type behind struct {
 	fetching  bool                 // a batch is on its way
 	settled   bool                 // there is nothing more to ask for under this list
 	losses    losses
+	overtaken overtaken
 }
 
 func (b *behind) listChanged() {
@@ -126,7 +127,7 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 			request(entity, files.Recent())
 		}
 	}
-	for _, chain := range a.inDoubtOfLoss() {
+	for _, chain := range slices.Concat(a.inDoubtOfLoss(), a.inDoubtOfOrder()) {
 		request(chain, files.Recent())
 	}
 	if len(requests) > 0 {
@@ -163,6 +164,7 @@ func (a *App) takeChart(chart phone.Chart) {
 	}
 	a.behind.asked[chart.Entity] = max(a.behind.asked[chart.Entity], chart.Recent)
 	a.behind.losses.noteAnswer(chart.Entity)
+	a.behind.overtaken.noteAnswer(chart)
 	a.behind.settled = false
 	a.behind.fetching = a.behind.fetching && !chart.Batched
 	a.saving.unsaved = true

@@ -88,7 +88,7 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 		b.observed[entity] = e.Position.Term
 	}
 	switch {
-	case clinic.Observation(kind) && !firstOfTerm && !l.restsOnObservations():
+	case clinic.Observation(kind) && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
 	case clinic.Observation(kind) || kind == clinic.KindDose || kind == clinic.KindOrder || kind == clinic.KindSurgery:
 		if _, waiting := b.later[entity]; !waiting {
 			b.later[entity] = (time.Since(b.loaded) + min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
@@ -175,6 +175,14 @@ func (b *board) tie(entity event.Entity, chains []event.Entity) {
 	if len(chains) > 1 {
 		b.tied[entity] = chains
 	}
+}
+
+// chainsOf gives the chains that an entity was last folded with.
+func (b *board) chainsOf(entity event.Entity) []event.Entity {
+	if chains := b.tied[entity]; chains != nil {
+		return chains
+	}
+	return []event.Entity{entity}
 }
 
 // recheckUnits folds again the units that were given on some tied wristbands, which may be one patient's or several.

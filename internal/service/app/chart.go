@@ -41,6 +41,7 @@ func (a *App) chart(q Query) Chart {
 		a.open = opening(p.Chains, p.Timeline)
 		a.open.patient = p
 		a.open.key = q.Key
+		a.noticeOvertaken(p.Chains)
 	}
 	a.fetch(a.open.entities)
 	return a.trim(*a.open.patient, q.Lines)

@@ -203,6 +203,9 @@ func (a *App) fold(until time.Time) {
 	a.board.recheck()
 	for entity := range a.board.stale {
 		a.board.refold(site, entity, ward, a.files())
+		if a.board.follows(entity, a.files()) {
+			a.noticeOvertaken(a.board.chainsOf(entity))
+		}
 		a.dropIfFinished(entity)
 		a.saving.unsaved = true
 		a.behind.counted = false

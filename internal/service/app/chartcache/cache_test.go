@@ -149,6 +149,7 @@ func TestAChartKeepsAnOrderThatOnlyTheServerKnows(t *testing.T) {
 	order := []event.Position{chart[0].Position, chart[1].Position, chart[2].Position}
 	c.FileChart(phone.Chart{Chart: wire.Chart{Entity: ours, Recent: 1, Order: order}, Entries: chart[:3]}, 0)
 	c.FileItem(item(7, 7, run.Whole), chart[3:], 0, func(*event.Entry, int) bool { return true })
+	chart[0].Moved = &event.Place{Position: chart[1].Position}
 	want(t, c, ours, chart)
 	c.Save()
 	want(t, open(st), ours, chart)

@@ -20,6 +20,7 @@ func (c *Cache) asServed(entity event.Entity, history []event.Entry) []event.Ent
 	}
 	served := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool { return rank[e.Position] == 0 })
 	slices.SortFunc(served, func(a, b event.Entry) int { return cmp.Compare(rank[a.Position], rank[b.Position]) })
+	noteMoves(served, positions)
 	for i := range history {
 		if rank[history[i].Position] != 0 {
 			history[i] = served[0]
@@ -27,4 +28,76 @@ func (c *Cache) asServed(entity event.Entity, history []event.Entry) []event.Ent
 		}
 	}
 	return history
+}
+
+// noteMoves tells each late entry which position it goes ahead of, so that it can be woven with other chains. Those that
+// go ahead of the same one are one phone's, and only its clock is left to rank them. The entries are in the given order.
+func noteMoves(served []event.Entry, order []event.Position) {
+	ahead := map[event.Position]event.Position{}
+	least := order[len(order)-1]
+	for _, at := range slices.Backward(order) {
+		if least.Before(at) {
+			ahead[at] = least
+		} else {
+			least = at
+		}
+	}
+	for i := range served {
+		if at, late := ahead[served[i].Position]; late {
+			served[i].Moved = &event.Place{Position: at, Rank: uint64(max(served[i].Time, 0))}
+		}
+	}
+}
+
+// Waited reports whether a phone's entry took long enough to be stamped for one of the phone's next boot to overtake it.
+func Waited(e *event.Entry) bool {
+	const leastWait = 3000 // in milliseconds
+	return e.ID.Phone != 0 && e.Stamped*1000-e.Time >= leastWait
+}
+
+// Overtaken gives the last entry of a chart that may have been stamped after one of a later boot of its phone, if any was.
+// One that the server has placed counts too if there are several chains, since the others must be placed alike.
+func (c *Cache) Overtaken(chains []event.Entity) (last event.Position) {
+	var waited []*event.Entry
+	for _, chain := range chains {
+		stamps := c.stamps(chain)
+		for i := range stamps {
+			if Waited(&stamps[i]) {
+				waited = append(waited, &stamps[i])
+			}
+		}
+		if served := c.Card(chain).Order; len(served) > 0 && len(chains) > 1 {
+			last = slices.MaxFunc(append([]event.Position{last}, served...), event.Position.Compare)
+		}
+	}
+	if len(waited) == 0 {
+		return last
+	}
+	firsts := c.firstOfEachBoot(chains)
+	for _, e := range waited {
+		overtook := func(first *event.Entry) bool {
+			return first.ID.Boot != e.ID.Boot && first.Position.Before(e.Position) &&
+				(e.Time < first.Time || e.Time < (first.Stamped+1)*1000 && first.Stamped < e.Stamped)
+		}
+		if last.Before(e.Position) && slices.ContainsFunc(firsts[e.ID.Phone], overtook) {
+			last = e.Position
+		}
+	}
+	return last
+}
+
+// firstOfEachBoot gives, by phone, each boot's first stamped entry in each of some chains.
+func (c *Cache) firstOfEachBoot(chains []event.Entity) map[event.PhoneID][]*event.Entry {
+	firsts := map[event.PhoneID][]*event.Entry{}
+	for _, chain := range chains {
+		met := map[event.ID]bool{}
+		stamps := c.stamps(chain)
+		for i := range stamps {
+			if e := &stamps[i]; e.ID.Phone != 0 && e.Position.Seq != 0 && !met[e.ID.OfBoot()] {
+				met[e.ID.OfBoot()] = true
+				firsts[e.ID.Phone] = append(firsts[e.ID.Phone], e)
+			}
+		}
+	}
+	return firsts
 }

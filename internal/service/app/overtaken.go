@@ -1,0 +1,54 @@
+package app
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/event"
+)
+
+// overtaken is the charts with an entry that may have been stamped after a later one of its phone. A sync brings such an
+// entry without its place, and the link between the phone's boots is seldom on the chart, so the server is asked.
+type overtaken struct {
+	unplaced map[event.Entity]event.Position // for each of their chains, the last such entry
+	answered map[event.Entity]event.Position // how far the server's last answer went
+}
+
+// noticeOvertaken looks through the chains of a chart that has just been folded.
+func (a *App) noticeOvertaken(chains []event.Entity) {
+	o := &a.behind.overtaken
+	at := a.files().Overtaken(chains)
+	for _, chain := range chains {
+		if o.answered[chain].Before(at) {
+			if o.unplaced == nil {
+				o.unplaced = map[event.Entity]event.Position{}
+			}
+			o.unplaced[chain] = at
+			a.behind.settled = false
+		}
+	}
+}
+
+// noteAnswer does not count that of a server which is rebuilding, since it may still lack the link.
+func (o *overtaken) noteAnswer(chart phone.Chart) {
+	if chart.Standing == rebuilding {
+		delete(o.answered, chart.Entity)
+		return
+	}
+	if o.answered == nil {
+		o.answered = map[event.Entity]event.Position{}
+	}
+	o.answered[chart.Entity] = chart.Through
+	if !chart.Through.Before(o.unplaced[chart.Entity]) {
+		delete(o.unplaced, chart.Entity)
+	}
+}
+
+// inDoubtOfOrder gives the chains to ask for. During a rebuild they wait, lest a worse order replace a good one.
+func (a *App) inDoubtOfOrder() []event.Entity {
+	if a.behind.losses.since.standing == rebuilding {
+		return nil
+	}
+	return slices.Collect(maps.Keys(a.behind.overtaken.unplaced))
+}
