@@ -2,6 +2,7 @@ package clinic_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,54 @@ func TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt(t *testing.T) {
 	importAsNew(s, func(seq uint32) bool { return seq <= 3 })
 	got := timelineOf(s)
 	knownbug.Expect(t, "N362", slices.Equal(got, want), "the order was %v and is %v", want, got)
+}
+
+func TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported(t *testing.T) {
+	for _, setBack := range []bool{false, true} {
+		for lost := range uint32(1 << 5) {
+			s := lateGreen(true)
+			for i := range s.Entries {
+				e := &s.Entries[i]
+				e.Time -= 10 * time.Minute.Milliseconds() // before any stamp
+				if setBack && e.ID.Boot == 8 {
+					e.Time -= time.Hour.Milliseconds()
+				}
+			}
+			if setBack && lost&0b11110 != 0b11110 {
+				continue // neither the clock nor the file shows it
+			}
+			importAsNew(s, func(seq uint32) bool { return lost>>(seq-1)&1 == 1 })
+			p := patient(t, s, "P")
+			alerted := func(remedy string) bool {
+				return slices.ContainsFunc(p.Alerts, func(a clinic.Alert) bool { return strings.HasPrefix(a.Remedy, remedy) })
+			}
+			if (p.Triage.Category != "red") != alerted("Triage again") || (p.Place.Ward != "C") != alerted("Record a move") {
+				t.Errorf("with %05b lost, and the clock set back %v, it is %s in %s, with %v", lost, setBack, p.Triage.Category, p.Place.Ward, p.Alerts)
+			}
+			s.Now = s.Now.Add(time.Hour)
+			s.Write(3, "P", "triage", `{"category":"red"}`)
+			s.Write(3, "P", "move", `{"ward":"C"}`)
+			equal(t, "alerts once it is settled", len(patient(t, s, "P").Alerts), 0)
+		}
+	}
+}
+
+func TestAClockThatWasSetBackAtARestartRaisesNoAlertIfTheOrderIsPlain(t *testing.T) {
+	for name, plain := range map[string]func(first, second *event.Entry){
+		"it had seen the first": func(first, second *event.Entry) { second.Seen.All = event.Spans{first.Position.Span()} },
+		"it links to the first": func(first, second *event.Entry) { second.After = first.ID },
+		"they came together":    func(first, second *event.Entry) { second.Stamped = first.Stamped + 1 },
+	} {
+		s := clinictest.New()
+		s.Offline(1)
+		s.Write(1, "P", "triage", `{"category":"red"}`)
+		s.Write(1, "P", "triage", `{"category":"green"}`)
+		s.Entries[1].Time -= time.Hour.Milliseconds()
+		equal(t, "alerts with nothing to go by", len(patient(t, s, "P").Alerts), 1)
+		plain(&s.Entries[0], &s.Entries[1])
+		p := patient(t, s, "P")
+		equal(t, name, []any{p.Triage.Category, len(p.Alerts)}, []any{"green", 0})
+	}
 }
 
 func TestAThinnedChainKeepsAFirstRecordThatWasImportedAsNew(t *testing.T) {

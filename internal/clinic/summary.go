@@ -156,6 +156,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.afterDeath(p, &sum)
 	in.vitalsInDoubt(k, p.ofThisStay(p.of(KindVitals)))
 	in.detailsInDoubt(k, p)
+	in.restartsInDoubt(k, p)
 	if sum.Discharged == "" || len(sum.Rivals) > 0 && p.mayBeSeveral() {
 		sum.Due = drugs.due()
 	}

@@ -72,22 +72,27 @@ func (k knowledge) mayPrecede(r, other *Record) bool {
 // inDoubt gives each record that has the last word on some fact, and the nearest that says otherwise and could be later.
 // The records are in order of care. A fact is read by one of some functions, and is empty if it is not given.
 func (k knowledge) inDoubt(ordered history, facts ...func(*Record) string) history {
+	return ordered.doubtedBy(k.mayPrecede, facts)
+}
+
+// doubtedBy is inDoubt, for any reason why a record may precede another. It reuses the slice.
+func (h history) doubtedBy(mayPrecede func(r, other *Record) bool, facts []func(*Record) string) history {
 	const weighed = readingsKept / 2 // so that an abridged chain has them, even if some are struck
 	doubted := map[*Record]bool{}
 	for _, fact := range facts {
 		var latest history
-		for i := len(ordered) - 1; i >= 0 && len(latest) < weighed; i-- {
-			if fact(ordered[i]) != "" {
-				latest = append(latest, ordered[i])
+		for i := len(h) - 1; i >= 0 && len(latest) < weighed; i-- {
+			if fact(h[i]) != "" {
+				latest = append(latest, h[i])
 			}
 		}
-		rival := func(r *Record) bool { return k.mayPrecede(latest[0], r) && fact(r) != fact(latest[0]) }
+		rival := func(r *Record) bool { return mayPrecede(latest[0], r) && fact(r) != fact(latest[0]) }
 		if i := slices.IndexFunc(latest, rival); i >= 0 {
 			doubted[latest[0]] = true
 			doubted[latest[i]] = true
 		}
 	}
-	return slices.DeleteFunc(ordered, func(r *Record) bool { return !doubted[r] })
+	return slices.DeleteFunc(h, func(r *Record) bool { return !doubted[r] })
 }
 
 func (h history) inOneTerm() bool {
@@ -101,13 +106,16 @@ func (in *inbox) vitalsInDoubt(k knowledge, vitals history) {
 	if vitals.inOneTerm() {
 		return
 	}
-	var facts []func(*Record) string
+	if doubted := k.inDoubt(k.inCareOrder(vitals), signFacts()...); len(doubted) > 0 {
+		in.raise(AlertOrder, twoServers, doubted, describeVitals)
+	}
+}
+
+func signFacts() (facts []func(*Record) string) {
 	for _, m := range measures {
 		facts = append(facts, m.quicklyIn)
 	}
-	if doubted := k.inDoubt(k.inCareOrder(vitals), facts...); len(doubted) > 0 {
-		in.raise(AlertOrder, twoServers, doubted, describeVitals)
-	}
+	return facts
 }
 
 // detailsInDoubt does the same for what registrations give, where no other alert would.

@@ -18,7 +18,13 @@ A further import also no longer sends such lines too early, when it meets a late
 ## N362, open
 
 The phone restarted between the two records, the later one's page is lost, and one import does not bring both. The link is gone, and only the clock says that the other was first.
-The chart goes by position, and may have no alert. The same holds if both are imported, but the clock was set back between them. `TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt` is expected to fail.
+The chart goes by position. The same holds if both are imported, but the clock was set back between them. `TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt` is expected to fail.
 
 **Tried.** We took the clock's word where the later record had also seen more. On the real system it had seen less. And a `seen` names only a term's last stretch,
 so a phone whose clock was reset would have had its newest record moved before its oldest. A fix needs the import to store the place that the file shows, and an event has no field free for it.
+
+**It now has an alert** (`clinic/restarts.go`), if the record has the last word on the triage, the place, a sign, the complaint or the alias. It must have been stamped after the other, not have seen it,
+and be the earlier by its clock or by the import's order. The tests are `TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported` and the one after it.
+There is none if the clock was set back and one import did not bring both, since nothing is left to go by. Nor is there for drug orders or a unit's custody.
+
+**Cost.** The alert is needless if a phone's clock went back at a restart, it had seen nothing since its earlier record, and the two were stamped apart.

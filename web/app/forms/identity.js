@@ -106,7 +106,7 @@ const details = /** @type {const} */ (["name", "sex", "age", "complaint", "blood
 
 /** @param {Chart} chart */
 export function detailsForm(chart) {
-  // Two servers took details that differ, and recording the right ones settles that, though they are those that are shown.
+  // Details differ in no known order, and recording the right ones settles that, though they are those that are shown.
   const inDoubt = chart.alerts.some((alert) => alert.kind === "order" && alert.remedy?.includes("Details"));
   const fields = [
     text("name", "Name", { value: chart.name, autocapitalize: "words" }),
