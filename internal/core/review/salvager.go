@@ -239,16 +239,21 @@ func (s *Salvager) Due(now time.Duration) bool {
 }
 
 // Releases is the excluded runs that nothing depends on any more, once it has stored those that are traces. The function
-// that it is given says which of some positions are not yet safe.
-func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans) (releases []Release) {
-	needless := map[runstore.Mark]bool{}
+// that it is given says which of some positions are not yet safe. A retiring phone does not wait for those that are given up.
+func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.Spans) (releases []Release) {
+	ofStayers := map[runstore.Mark]bool{}
+	ofLeavers := map[runstore.Mark]bool{}
 	for _, c := range s.clients.Seated() {
+		needless, unawaited := ofStayers, event.Spans(nil)
+		if c.Client.Member.Retiring {
+			needless, unawaited = ofLeavers, givenUp
+		}
 		release := Release{To: c}
 		for _, mark := range s.held.Of(c.Client).Marks {
 			if _, judged := needless[mark]; !judged {
-				stamps, all := s.stampsOf(mark)
+				stamps, all := s.stampsOf(mark, unawaited)
 				needless[mark] = all && len(unsafe(stamps)) == 0
-				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id) }) {
+				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {
 					s.history.Runs.AddWithheld(s.namesOnly[mark].run)
 				}
 			}
@@ -265,10 +270,10 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans) (releases []Re
 
 // stampsOf is where the events of an excluded run are in the history, if it has been examined and they all are.
 // It passes over those of which the run is only a trace.
-func (s *Salvager) stampsOf(mark runstore.Mark) (_ event.Spans, all bool) {
+func (s *Salvager) stampsOf(mark runstore.Mark, givenUp event.Spans) (_ event.Spans, all bool) {
 	var positions []event.Span
 	for _, id := range s.examined[mark] {
-		if s.isTrace(mark, id) {
+		if s.isTrace(mark, id, givenUp) {
 			continue
 		}
 		stamps := s.history.Provable(id)

@@ -17,7 +17,7 @@ import (
 
 // A trace is what is left of void entries that cannot be reviewed: too few symbols, or an index with no body. No archive
 // can have it. So at a mission's close it goes on this server's disk, where a late phone can still complete it, and its
-// phone may erase itself.
+// phone may erase itself. So does a retiring phone's index, if a write-off tells every later server of the loss.
 
 const tracePrefix = "sv"
 
@@ -86,26 +86,31 @@ func (s *Salvager) hasBody(id event.ID) bool {
 	return inReview || s.history.HasEvent(id)
 }
 
-// A naming is an excluded run, and the events that it has with no bodies.
+// A naming is an excluded run, and where it has events with no bodies.
 type naming struct {
 	run run.Run
-	ids map[event.ID]bool
+	at  map[event.ID]event.Position
 }
 
 // noteNamesOnly keeps in memory an examined run that lacks some bodies.
 func (s *Salvager) noteNamesOnly(r OpenRun) {
-	named := map[event.ID]bool{}
+	named := map[event.ID]event.Position{}
 	for i := range r.entries {
 		if r.entries[i].Body == nil {
-			named[r.entries[i].ID] = true
+			named[r.entries[i].ID] = r.entries[i].Position
 		}
 	}
 	if len(named) > 0 {
-		s.namesOnly[runstore.MarkOf(r.run)] = naming{run: r.run, ids: named}
+		s.namesOnly[runstore.MarkOf(r.run)] = naming{run: r.run, at: named}
 	}
 }
 
-// isTrace reports whether the mission is closed, and an excluded run only names an event whose body nobody has shown.
-func (s *Salvager) isTrace(mark runstore.Mark, id event.ID) bool {
-	return s.history.Roster.Closed() && s.namesOnly[mark].ids[id] && !s.hasBody(id)
+// isTrace reports whether an excluded run only names an event whose body nobody has shown, and nobody waits for any
+// more: the mission is closed, or one of the event's stamps is among some that are given up.
+func (s *Salvager) isTrace(mark runstore.Mark, id event.ID, givenUp event.Spans) bool {
+	at, named := s.namesOnly[mark].at[id]
+	if !named || s.hasBody(id) {
+		return false
+	}
+	return s.history.Roster.Closed() || givenUp.Has(at) || slices.ContainsFunc(s.history.Provable(id), givenUp.Has)
 }

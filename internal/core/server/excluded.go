@@ -38,9 +38,21 @@ func (s *Server) settleSalvaged() {
 		s.makeRoom(len(salvaged.Append(nil)))
 		_ = s.announce(roster.Change{Salvaged: salvaged}) // the term is open, so it cannot fail
 	}
-	for _, release := range s.rebuild.salvager.Releases(unsafe) {
+	for _, release := range s.rebuild.salvager.Releases(unsafe, s.safeWriteOffs()) {
 		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
 	}
+}
+
+// safeWriteOffs is the written-off positions, or none while any act might not outlive this server.
+func (s *Server) safeWriteOffs() event.Spans {
+	writtenOff := s.roster.WrittenOff()
+	if len(writtenOff) == 0 {
+		return nil
+	}
+	if pending, _ := s.Unsettled(); len(pending) > 0 {
+		return nil
+	}
+	return writtenOff
 }
 
 // vouch records what is where a revoked server's key may seal, unless the history may be forged already.
