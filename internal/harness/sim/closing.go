@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 )
 
 // An archive is one that a server has read back. Only that run of that server can close the mission with it.
@@ -77,10 +79,56 @@ func (d *device) hasWhatNoArchiveCan(chief *leader) bool {
 	return slices.ContainsFunc(held, func(span event.Span) bool { return d.world.forgotten(span.Term) })
 }
 
-// finishClosing ends every fault, and has the operator go through the steps again until every phone has erased itself.
+// finishClosing ends every fault, and demands that every phone erases itself.
 func (w *World) finishClosing() error {
 	w.endFaults()
 	w.calm = nil // no write becomes safe any more
+	err := w.awaitErasures()
+	if errors.Is(err, check.ErrWaited) && w.replaceLostClosers() {
+		err = w.awaitErasures()
+	}
+	return err
+}
+
+// replaceLostClosers is the step in docs/closing.md for phones that have shares which only the server that first closed the
+// mission may take: if that one is lost, revoke it and close again. It reports whether the step applied.
+func (w *World) replaceLostClosers() (applied bool) {
+	chief := w.chief()
+	if chief == nil {
+		return false
+	}
+	known := chief.core.Roster()
+	hasScraps := func(d *device) bool {
+		coded := d.app.engine.Shares().Holdings().Spans().Minus(known.Archived()).Minus(known.Salvaged())
+		return len(coded.Intersect(known.WrittenOff().Union(known.Void()))) > 0
+	}
+	if !slices.ContainsFunc(w.members(chief), hasScraps) {
+		return false
+	}
+	for _, act := range slices.Clone(known.Acts()) {
+		closer, _ := known.ServerOf(act.Record.Term)
+		if act.Change.Close == nil || known.ServerRevoked(closer) {
+			continue
+		}
+		if w.isRunning(closer) {
+			break
+		}
+		w.revokeServer(closer)
+		applied = true
+	}
+	if applied {
+		w.saveArchive(line{})
+		w.closeMission(line{})
+	}
+	return applied
+}
+
+func (w *World) isRunning(key trust.Key) bool {
+	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && m.id.Cert.Key == key })
+}
+
+// awaitErasures has the operator go through the steps again until every phone has erased itself.
+func (w *World) awaitErasures() error {
 	return w.waitFor(2*patience, func() error {
 		chief := w.chief()
 		if len(w.living()) == 0 {

@@ -127,15 +127,19 @@ func (m *machine) corrupt(l line) {
 
 func (m *machine) revoke(line) {
 	if m.id.Secret != nil {
-		m.world.asOperator(func(chief *leader) error {
-			err := chief.core.RevokeServer(m.world.root, m.id.Cert.Key)
-			if err == nil {
-				m.world.stolen[m.id.Cert.Key] = true
-				m.world.harmed = true
-			}
-			return err
-		})
+		m.world.revokeServer(m.id.Cert.Key)
 	}
+}
+
+func (w *World) revokeServer(key trust.Key) {
+	w.asOperator(func(chief *leader) error {
+		err := chief.core.RevokeServer(w.root, key)
+		if err == nil {
+			w.stolen[key] = true
+			w.harmed = true
+		}
+		return err
+	})
 }
 
 // startForeign starts a server of another site, or one that shows this site's certificate without its key.
