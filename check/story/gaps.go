@@ -53,7 +53,7 @@ func (s *site) fewPhonesReturn() {
 	s.expect(5, "a rebuilding server stamps a write", first.reaches(first.write("P-1", `{}`, ""), record.Stamped, record.Safe))
 	status := get(v.api.Status(s.ctx))
 	s.expect(4, "a server that has heard one phone is rebuilding", unless(status.State == record.Rebuilding, "%+v", status))
-	s.withholds(v, "P-1")
+	s.withholds(v, "P-1", "")
 	s.work(phones[2:]...)
 	s.staysUnheard(v, []*phone{last})
 	s.work(last)
@@ -79,10 +79,10 @@ func (s *site) phoneJoinsAlone() {
 	s.recovers(v)
 }
 
-// withholds expects plain reads to fail, and partial ones to work.
-func (s *site) withholds(v *server, patient string) {
+// withholds expects a read of a chart with some query to fail, and a plain export too, and partial ones to work.
+func (s *site) withholds(v *server, patient, query string) {
 	const claim = "an incomplete chart or export is given only to a caller who asks for what there is"
-	s.expect(4, claim, s.answers(v.api, "charts/patient/"+patient, http.StatusServiceUnavailable))
+	s.expect(4, claim, s.answers(v.api, "charts/patient/"+patient+query, http.StatusServiceUnavailable))
 	s.expect(4, claim, v.api.ReadChart(s.ctx, client.Patient(patient), false))
 	s.expect(4, claim, s.refuses("--partial", "export", "--data", v.dir))
 	s.expect(4, claim, v.api.ReadExport(s.ctx, false, false))
@@ -98,8 +98,11 @@ func (s *site) soleCopyIsAway() {
 	s.setBudget(others, "1MB")
 	w := author.write("P-gap", s.largeBody(2_090_000), "")
 	must(author.reaches(w, record.Stamped, record.Safe))
+	lines := []chartLine{author.missingLineOf(w)}
 	for _, p := range others { // a receipt brings the index of all before it
-		must(p.reaches(p.write("P-gap", `{}`, ""), record.Stamped, record.Safe))
+		small := p.write("P-gap", `{}`, "")
+		must(p.reaches(small, record.Stamped, record.Safe))
+		lines = append(lines, p.lineOf(small))
 	}
 	killPhones(author)
 	s.destroy(v)
@@ -107,7 +110,8 @@ func (s *site) soleCopyIsAway() {
 	s.expect(4, "a known gap is admitted", s.await(v, inState(record.Gaps)))
 	missing := s.run("missing", "--data", v.dir)
 	s.expect(4, "missing names the chart and the phone to find", unless(strings.Contains(missing, "P-gap") && strings.Contains(missing, author.name), "%s", missing))
-	s.withholds(v, "P-gap")
+	s.withholds(v, "P-gap", "?complete")
+	s.expect(4, "a chart that lacks only an attachment is refused, or has all else and names that", s.lacksOneAttachment(v.api, "P-gap", lines))
 	s.writeOffAndUndo(v, author)
 	s.boot(author)
 	s.recovers(v)
