@@ -14,4 +14,4 @@
 
 **Cost.** The copy gets a new line, and is waited for until it comes or is written off.
 
-**Not examined.** The server remembers the device only in memory. If it has no open term when it learns of the revocation, and restarts or reloads before it has one, it would still forget.
+**What it left.** The server remembered the device only in memory. That is N440.

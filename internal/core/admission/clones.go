@@ -104,15 +104,15 @@ func (k *Clones) split(h *clients.Client, l *line, boots []uint64) *roster.Chang
 
 // Restate gives the change that puts a second device back on the roster, if this server has admitted it on a line that
 // a server's revocation has since made void. It is nil otherwise.
-func (k *Clones) Restate(h *clients.Client, known *roster.Roster) *roster.Change {
-	l, phone := k.lines[h.Member.Line], h.Member.Phone
-	if _, listed := known.Member(h.Member.Line); listed || l == nil || len(l.boots) == 0 {
+func (k *Clones) Restate(void roster.Clone, known *roster.Roster) *roster.Change {
+	l, readable := k.line(void.Line())
+	phone := void.Phone
+	if _, listed := known.Member(void.Line()); listed || !readable || len(l.boots) == 0 {
 		return nil
 	}
 	if first, listed := known.Member(phone); !listed || first.Revoked || known.LineOf(phone, l.boots) != phone {
 		return nil
 	}
-	delete(k.lines, l.id)
 	return &roster.Change{Clone: &roster.Clone{Phone: phone, Boot: l.lastBoot()}}
 }
 

@@ -101,11 +101,11 @@ func (s *Server) checkBoots(h *client, boots []uint64) error {
 
 // restateClones has the roll call go on waiting for the second devices that this server has heard for itself.
 func (s *Server) restateClones() {
-	if s.terms.Open() == 0 || !s.roster.AnyServerRevoked() {
+	if s.terms.Open() == 0 || s.Revoked() { // its own record would be void too
 		return
 	}
-	for _, h := range s.clients.All {
-		if change := s.members.clones.Restate(h, s.roster); change != nil {
+	for _, void := range s.roster.VoidClones() {
+		if change := s.members.clones.Restate(void, s.roster); change != nil {
 			_ = s.announce(*change) // the term is open, so it cannot fail
 		}
 	}

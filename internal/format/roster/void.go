@@ -26,6 +26,7 @@ type voidActs struct {
 	dismissed Vector // by operators
 	holding   bool   // some phone is shut out by one
 	disowned  []Member
+	copies    []Clone
 }
 
 func (r *Roster) isVoid(at event.Position) bool {
@@ -51,6 +52,8 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		e := c.Enrol
 		id := IDOf(e.Key)
 		r.disowned = append(r.disowned, Member{Line: id, Phone: id, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true})
+	case c.Clone != nil:
+		r.copies = append(r.copies, *c.Clone)
 	case c.Cancel != nil:
 		r.decisions.apply(at, Change{Cancel: c.Cancel, Renewed: c.Renewed})
 	case c.byOperator() || len(c.Reached) > 0:
@@ -61,6 +64,10 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		r.voided++
 	}
 }
+
+// VoidClones is the second devices that void records name. Only a server that has heard one knows that it exists. The list is
+// to be read and not kept.
+func (r *Roster) VoidClones() []Clone { return slices.Clip(r.copies) }
 
 // replaceHeld drops the held acts that a later one would have overruled anyway.
 func (r *Roster) replaceHeld(later Change) {
