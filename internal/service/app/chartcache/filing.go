@@ -179,16 +179,17 @@ func noted(all map[event.Entity]event.Spans, entity event.Entity, its event.Span
 	return all
 }
 
-// Sought is the positions that the server lacks and that may hide an entry of a chart. It leaves out each stretch of which
-// the chart has an entry here, since the phone had the chart before they were lost.
+// Sought is the positions that the server lacks and that may hide an entry of a chart. Where the chart has an entry
+// here from a stretch of them, the phone had the chart before they were lost, so it leaves out as much of that stretch as the phone has read.
 func (c *Cache) Sought(entity event.Entity) event.Spans {
 	if len(c.read.Sought[entity]) == 0 {
 		return nil
 	}
 	history := c.History(entity)
-	return slices.DeleteFunc(slices.Clone(c.read.Sought[entity]), func(s event.Span) bool {
-		return slices.ContainsFunc(history, func(e event.Entry) bool { return event.Spans{s}.Has(e.Position) })
+	followed := slices.DeleteFunc(slices.Clone(c.read.Sought[entity]), func(s event.Span) bool {
+		return !slices.ContainsFunc(history, func(e event.Entry) bool { return event.Spans{s}.Has(e.Position) })
 	})
+	return c.read.Sought[entity].Minus(followed.Intersect(c.read.Counted))
 }
 
 // Cleared is the written-off positions that the server has said can hide no entry of a chart.
