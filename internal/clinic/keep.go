@@ -3,6 +3,7 @@ package clinic
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"lifeboat/internal/model/event"
 )
@@ -35,7 +36,7 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 	case recent == 0:
 		return withoutFinishedDrugs(entity, history, keep)
 	case observations > recent:
-		keepLatestSigns(entity, history, keep)
+		keepLatestSignsInAnyZone(entity, history, keep)
 		keepAfterTies(history, keep)
 	}
 	return keep
@@ -77,11 +78,34 @@ func alone(entity event.Entity, history []event.Entry) *Patient {
 	return p
 }
 
-// keepLatestSigns marks the readings that the chart shows or doubts, however old. It also marks those that it would show if they
+// datedByDay reports whether an entry's time of care is a date alone. Its order among the others then depends on the
+// site's zone, which Keep does not know.
+func datedByDay(e event.Entry) bool {
+	r := recordOf(&e)
+	inUTC := r.readTime()
+	if inUTC == 0 {
+		return false
+	}
+	r.zone = time.FixedZone("", 1)
+	return r.readTime() != inUTC
+}
+
+// keepLatestSignsInAnyZone also marks the latest of the readings that have a date alone, and the latest of the rest.
+func keepLatestSignsInAnyZone(entity event.Entity, history []event.Entry, keep []bool) {
+	keepLatestSigns(entity, history, keep, func(event.Entry) bool { return true })
+	if slices.ContainsFunc(history, func(e event.Entry) bool { return KindOf(e.Kind) == KindVitals && datedByDay(e) }) {
+		keepLatestSigns(entity, history, keep, datedByDay)
+		keepLatestSigns(entity, history, keep, func(e event.Entry) bool { return !datedByDay(e) })
+	}
+}
+
+// keepLatestSigns marks those of some readings that the chart shows or doubts, however old. It also marks those that it would show if they
 // were struck.
-func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool) {
+func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool, among func(event.Entry) bool) {
 	shown := map[event.ID]bool{}
-	others := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool { return KindOf(e.Kind) != KindVitals && KindOf(e.Kind) != KindCorrection })
+	others := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool {
+		return KindOf(e.Kind) != KindCorrection && (KindOf(e.Kind) != KindVitals || !among(e))
+	})
 	for range 2 {
 		p := alone(entity, others)
 		for _, sign := range p.Signs {
@@ -107,6 +131,9 @@ func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool) {
 func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []bool) []bool {
 	if slices.ContainsFunc(history, ties) {
 		return keep // its orders may have their doses in another chain
+	}
+	if slices.ContainsFunc(history, func(e event.Entry) bool { return !Observation(e.Kind) && datedByDay(e) }) {
+		return keep // which dose is the last, and which order or stay it is of, may depend on the zone
 	}
 	whole := alone(entity, history)
 	finished := finishedDrugs(whole)

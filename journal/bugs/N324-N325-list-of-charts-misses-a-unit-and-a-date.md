@@ -15,4 +15,4 @@ The judge of what is in use read that date in UTC, which put it before the disch
 
 **Cost.** The server keeps a few words for each merged patient and each shared unit that is not in use.
 
-**Not examined.** `Care.Keep`, which picks the records of a short chart for another ward, also folds with no zone and no list of copied phones.
+**The same mistake** was in `Care.Keep`, which picks the records of a short chart for another ward. That is N442.
