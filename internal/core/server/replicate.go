@@ -105,6 +105,9 @@ func (s *Server) waitingForCopies() int {
 	if len(s.upkeep.large.CrowdedOut()) > 0 {
 		waiting = waiting.Union(s.upkeep.large.CrowdedOut())
 	}
+	if s.roster.Closed() { // the phones are meant to erase that
+		waiting = waiting.Minus(s.roster.Archived())
+	}
 	if s.writes.recopier.Thin() == 0 || s.clients.Uncounted() > 0 {
 		return waiting.Len()
 	}
