@@ -33,6 +33,7 @@ type abridger struct {
 	omitted      int
 	omittedHoles int
 	cut          bool
+	cutTie       bool // a merge or a split is among what was cut
 	// omittedCare is the first of them that say something of a patient, since corrections may strike them all.
 	omittedCare []event.ID
 	// omittedAmended is those of them that a split may have moved, and whether each is missing.
@@ -197,6 +198,7 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 		for i := range slices.Backward(entries) {
 			if wanted[i] && rankOf(&entries[i]) == rank && !take(i) && a.matters(&entries[i]) {
 				a.cut = true
+				a.cutTie = a.cutTie || ties(entries[i])
 			}
 		}
 	}

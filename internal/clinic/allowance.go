@@ -97,6 +97,9 @@ func (a *Allowance) Omitted(entityType string) (n int) {
 // Cut reports whether records that the state rests on were left out.
 func (a *Allowance) Cut() bool { return a.anyChain(func(c *abridger) bool { return c.cut }) }
 
+// CutTie reports whether a merge or a split was left out, so that some of the chart's chains may not have been read at all.
+func (a *Allowance) CutTie() bool { return a.anyChain(func(c *abridger) bool { return c.cutTie }) }
+
 // Enough reports whether the fold had its state, its last lines, and every record that is known to be missing.
 func (a *Allowance) Enough() bool {
 	return !a.anyChain(func(c *abridger) bool { return c.cut || c.omittedHoles > 0 || c.unbroken < a.need.Lines })

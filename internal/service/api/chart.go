@@ -162,7 +162,7 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 		c.Partial = true
 		c.Early = nil
 		c.Lacks = "This chart is too large to read in full, so it may lack anything, allergies included. An export has all its records."
-		if streamed {
+		if streamed && !allowance.CutTie() {
 			c.Lacks = "This chart is too large to sum up in full, so its state may lack anything, allergies included. Its timeline has every record that the server has."
 		}
 	}

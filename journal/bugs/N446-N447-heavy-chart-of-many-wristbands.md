@@ -1,0 +1,12 @@
+# N446, N447. The timeline of a huge chart of many wristbands was wrong
+
+**Found by** an independent tester (a model), and then shown in tests with small limits.
+
+**Cause.** The chains of a chart share one allowance, in the order that they are read. Where the doses of the first ones use it up, the later ones keep no correction and no merge.
+
+**N446, open.** A record whose correction was left out is not marked as struck: 5 of 14 were. A wristband whose merge was left out is not read. The chart is `partial`, and has `too_large`.
+A fix needs a pass of its own over every chain, for corrections, merges and splits, with its own bound on memory. It was not tried so near a release.
+`TestAChartThatIsTooHeavyToSumUpStillShowsAllThatIsStruck` is expected to fail.
+
+**N447, fixed.** With 84 of 195 records, such a chart said that its timeline had every record. It now says so only if it kept every merge and split.
+The test is `TestAHeavyChartClaimsEveryRecordOnlyIfItHasFollowedEveryMerge`. There is no cost.
