@@ -42,7 +42,11 @@ func (r *Record) describe() string {
 	if !ok {
 		return joined(". ", describeOther(r), r.Field("note"))
 	}
-	return joined(". ", describe(r), r.ticksInWords(), r.unread(), labelled("Check:", joined("; ", r.doubts()...)), r.Field("note"))
+	doubts := r.doubts()
+	if r.givenAhead() {
+		doubts = append(doubts, "it is dated after it was written, so it counts from its writing")
+	}
+	return joined(". ", describe(r), r.ticksInWords(), r.unread(), labelled("Check:", joined("; ", doubts...)), r.Field("note"))
 }
 
 func describeRegister(r *Record) string { return joined(": ", "Registered", particulars(r)) }

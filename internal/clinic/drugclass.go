@@ -54,7 +54,7 @@ func (classes DrugClasses) expand(name string) [][]string {
 		return nil
 	}
 	last := len(words) - 1
-	words[last] = strings.TrimSuffix(words[last], "s") // "opioids" must match "opioid"
+	words[last] = withoutFinalE(strings.TrimSuffix(words[last], "s")) // "macrolides" must match "macrolide"
 	return [][]string{words}
 }
 

@@ -27,12 +27,16 @@ func spellings(name string) []string {
 		word = strings.ReplaceAll(word, "ph", "f")
 		word = strings.ReplaceAll(word, "y", "i")
 		word = strings.ReplaceAll(word, "ll", "l")
-		if len(word) > 4 {
-			word = strings.TrimSuffix(word, "e")
-		}
-		words[i] = word
+		words[i] = withoutFinalE(word)
 	}
 	return words
+}
+
+func withoutFinalE(word string) string {
+	if len(word) > 4 {
+		return strings.TrimSuffix(word, "e")
+	}
+	return word
 }
 
 // drugWords gives the words that identify a drug. Sodium acetate has no others, and keeps its own.
@@ -90,5 +94,11 @@ func alike(drug, other string) bool {
 	first := withGenerics(head(drugWords(drug), leastReach))
 	second := withGenerics(drugWords(other))
 	return slices.ContainsFunc(first, func(word string) bool { return mentions(second, word) }) ||
-		slices.ContainsFunc(second, func(word string) bool { return mentions(first, word) })
+		slices.ContainsFunc(second, func(word string) bool { return mentions(first, word) }) ||
+		among(first, second) || among(head(second, leastReach), first)
+}
+
+// among reports whether a whole name is in some other words. That finds a name such as TT, whose words are too short to tell.
+func among(name, words []string) bool {
+	return len(name) > 0 && !slices.ContainsFunc(name, func(word string) bool { return !slices.Contains(words, word) })
 }

@@ -97,7 +97,16 @@ func (r *Record) dose() Dose {
 	if !d.Given {
 		d.Reason = r.Field("reason")
 	}
+	if r.givenAhead() {
+		d.At = r.Written()
+	}
 	return d
+}
+
+// givenAhead is true of a dose that says it was given well after it was written and stamped. That must be a slip, and
+// it counts from its writing. A dose can be withheld beforehand.
+func (r *Record) givenAhead() bool {
+	return r.Kind == KindDose && r.At() > max(r.Written(), r.entry.Stamped*1000)+onTime.Milliseconds() && r.Given()
 }
 
 // Drug is the drug that an order or a dose names.

@@ -111,13 +111,6 @@ func quantity(v gjson.Result) string {
 	return joined(" ", text(v.Get("comparator"))+text(v.Get("value")), cmp.Or(text(v.Get("unit")), text(v.Get("code"))))
 }
 
-// routes has the app's word for each of its routes, by FHIR's words and SNOMED's codes. A dose counts against an
-// order only by the same route.
-var routes = map[string]string{
-	"intravenous": "IV", "47625008": "IV", "intramuscular": "IM", "78421000": "IM",
-	"oral": "oral", "po": "oral", "by mouth": "oral", "26643006": "oral",
-}
-
 // Route is how an order or a dose says to give its drug. A course whose steps differ in that has none.
 func (r *Record) Route() string {
 	if route := r.Field("route"); route != "" {

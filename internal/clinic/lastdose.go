@@ -3,7 +3,6 @@ package clinic
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // A drug's last dose is its last dose, whichever order it was given under.
@@ -56,9 +55,6 @@ func (c *drugChart) putsOff(d *Dose, o *Order) bool {
 	}
 	return sameRoute(route, o.Route) && under.EveryH == o.EveryH && c.amounts.same(under.Dose, o.Dose)
 }
-
-// sameRoute is true unless both are given, and differ.
-func sameRoute(a, b string) bool { return a == "" || b == "" || strings.EqualFold(a, b) }
 
 func (d *Dose) route() string { return d.record.Route() }
 

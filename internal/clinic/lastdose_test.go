@@ -88,3 +88,45 @@ func TestAMergeRaisesADoseThatCameTooSoon(t *testing.T) {
 		equal(t, apart.String(), alertKinds(patient(t, s, "P")), want)
 	}
 }
+
+func TestARouteIsTheSameInAnyOfItsUsualWords(t *testing.T) {
+	for _, c := range []struct {
+		ordered, given string
+		same           bool
+	}{
+		{"oral", "PO", true},
+		{"oral", "p.o.", true},
+		{"oral", "By mouth", true},
+		{"IV", "intravenous", true},
+		{"IV", "i.v.", true},
+		{"IV", "IV push", true},
+		{"Intramuscular", "im", true},
+		{"SC", "subcutaneous", true},
+		{"IV", "PO", false},
+		{"IM", "intravenous", false},
+		{"left eye", "left ear", false},
+	} {
+		s := clinictest.New()
+		due := s.Now
+		s.Write(1, "P", "drug_order", `{"drug":"morphine","route":%q,"every_h":4}`, c.ordered)
+		if c.same {
+			due = s.Now.Add(4 * time.Hour)
+		}
+		s.Write(1, "P", "drug_dose", `{"drug":"morphine","route":%q}`, c.given)
+		equal(t, c.given+" under "+c.ordered, patient(t, s, "P").Orders[0].DueAt, due.UnixMilli())
+	}
+}
+
+func TestADoseThatIsDatedInTheFutureDoesNotHoldUpItsCourse(t *testing.T) {
+	s := clinictest.New()
+	order := s.Write(1, "P", "drug_order", `{"drug":"ampicillin","every_h":6}`)
+	typed := s.Now
+	s.Write(1, "P", "drug_dose", `{"order":%q,"at":%d}`, order, typed.Add(23*time.Hour).UnixMilli())
+	p := patient(t, s, "P")
+	equal(t, "due", p.Orders[0].DueAt, typed.Add(6*time.Hour).UnixMilli())
+	mentions(t, "its line", []string{p.Timeline[1].Describe()}, "Check: it is dated after it was written")
+
+	withheld := typed.Add(6 * time.Hour)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, withheld.UnixMilli())
+	equal(t, "due after one that is withheld beforehand", patient(t, s, "P").Orders[0].DueAt, withheld.Add(6*time.Hour).UnixMilli())
+}

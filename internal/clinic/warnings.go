@@ -111,7 +111,7 @@ func (s Site) drugWarnings(who person, draft *Record) ([]string, error) {
 		dose := draft.dose()
 		order := c.chart.orderOf(&dose)
 		drug := c.chart.drugOf(&dose)
-		return append(c.allergies(drug), c.gone(), c.notToBeGiven(drug, order), c.tooSoon(drug, order)), nil
+		return append(c.allergies(drug), c.gone(), c.notToBeGiven(drug, order), cmp.Or(c.tooSoon(drug, order), c.notBegun(order))), nil
 	}
 	return nil, nil
 }
@@ -154,6 +154,9 @@ func (c drugCheck) alreadyOrdered() string {
 
 // notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.
 func (c drugCheck) notToBeGiven(drug string, o *Order) string {
+	if o == nil && c.draft.Ref("order") != (event.ID{}) {
+		return "The order" + around(" for ", drug, "") + " is no longer on this chart. Look at what has been corrected."
+	}
 	if o == nil {
 		o = c.lastOrderOf(drug)
 		if o == nil || !o.Stopped || o.Lapsed {
@@ -218,4 +221,12 @@ func (c drugCheck) tooSoon(drug string, o *Order) string {
 		return "This dose is early. " + given + ", " + span + " before."
 	}
 	return given + ", " + span + " before this dose."
+}
+
+// notBegun warns of the first dose of an order that is for later.
+func (c drugCheck) notBegun(o *Order) string {
+	if o == nil || o.Due > 1 || o.DueAt <= max(c.draft.At(), c.draft.Time)+onTime.Milliseconds() {
+		return ""
+	}
+	return "This dose is early. The first is due at " + c.site.date(o.DueAt) + "."
 }

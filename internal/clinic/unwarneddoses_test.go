@@ -1,0 +1,64 @@
+package clinic_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestAnAllergyToAClassWarnsInTheSingularToo(t *testing.T) {
+	for class, drug := range map[string]string{
+		"Penicillin": "amoxicillin", "Cephalosporin": "ceftriaxone", "Carbapenem": "meropenem", "Beta-lactam": "cefazolin",
+		"Sulfonamide": "co-trimoxazole", "Macrolide": "erythromycin", "Fluoroquinolone": "ciprofloxacin", "Aminoglycoside": "gentamicin",
+		"Tetracycline": "doxycycline", "Nitroimidazole": "metronidazole", "Opioid": "fentanyl", "NSAID": "ibuprofen",
+		"Local anaesthetic": "lidocaine", "Benzodiazepine": "midazolam", "Heparin": "enoxaparin",
+	} {
+		for _, substance := range []string{class, class + "s"} {
+			s := clinictest.New()
+			s.Write(1, "P", "allergy", `{"substance":%q}`, substance)
+			mentions(t, substance, []string{warnings(t, s, "drug_dose", `{"drug":%q}`, drug)}, "Allergic to "+substance)
+			equal(t, substance+" and ketamine", warnings(t, s, "drug_dose", `{"drug":"ketamine"}`), "")
+		}
+	}
+}
+
+func TestADrugWithAVeryShortNameDrawsItsWarnings(t *testing.T) {
+	for written, drug := range map[string]string{"TT": "tt", "5-FU": "5 FU", "B6": "B6 50 mg", "latex, TT": "TT"} {
+		s := clinictest.New()
+		s.Write(1, "P", "allergy", `{"substance":%q}`, written)
+		s.Write(1, "P", "drug_dose", `{"drug":%q}`, drug)
+		got := []string{warnings(t, s, "drug_dose", `{"drug":%q}`, drug)}
+		mentions(t, drug, got, "Allergic to "+written)
+		mentions(t, drug, got, "was given")
+		for _, other := range []string{"Td", "ketamine 5 mg", "-"} {
+			equal(t, other+" after "+drug, warnings(t, s, "drug_dose", `{"drug":%q}`, other), "")
+		}
+	}
+}
+
+func TestADoseWarnsThatItsOrderWasStruck(t *testing.T) {
+	s := clinictest.New()
+	wrong := s.Write(1, "P", "drug_order", `{"drug":"morphine","dose":"50 mg","every_h":4}`)
+	s.Write(1, "P", "correction", `{"target":%q}`, wrong)
+	const want = "The order for morphine is no longer on this chart."
+	mentions(t, "struck", []string{warnings(t, s, "drug_dose", `{"order":%q,"due":1}`, wrong)}, want)
+
+	right := s.Write(1, "P", "drug_order", `{"drug":"morphine","dose":"5 mg","every_h":4}`)
+	mentions(t, "replaced", []string{warnings(t, s, "drug_dose", `{"order":%q,"due":1}`, wrong)}, want)
+	equal(t, "the new order", warnings(t, s, "drug_dose", `{"order":%q,"due":1}`, right), "")
+}
+
+func TestAFirstDoseWarnsThatItsOrderHasNotBegun(t *testing.T) {
+	for start, early := range map[time.Duration]bool{20 * time.Hour: true, 20 * time.Minute: false, 0: false} {
+		for _, every := range []int{0, 24} {
+			s := clinictest.New()
+			order := s.Write(1, "P", "drug_order", `{"drug":"enoxaparin","every_h":%d,"at":%d}`, every, s.Now.Add(start).UnixMilli())
+			for _, given := range []time.Duration{0, 2 * time.Hour} { // the second is from paper, before the order was written up
+				got := warnings(t, s, "drug_dose", `{"order":%q,"at":%d}`, order, ago(s, given))
+				equal(t, start.String()+": "+got, strings.Contains(got, "This dose is early"), early)
+			}
+		}
+	}
+}
