@@ -32,6 +32,8 @@ func (w *passage) holdBackDischarges() (moved bool) {
 		case registered && !discharge.Died() && (mayEndEarlierStay(discharge, w.ordered[i-1], passed) || w.mayEndOwnStay(i, passed) ||
 			w.mayMendDischarge(discharge, passed[0])):
 			w.doubtful = append(w.doubtful, discharge)
+		case !discharge.Died() && !passed[0].implied && w.mayMendDischarge(discharge, passed[0]): // of a stay with no registration
+			w.doubtful = append(w.doubtful, discharge)
 		default:
 			for _, r := range passed {
 				discharge.notBefore = max(discharge.notBefore, r.careTime()+1)

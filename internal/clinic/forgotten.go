@@ -121,11 +121,22 @@ func (in *inbox) guessedReturn(w *passage) {
 	}
 }
 
-// passedOverReturn raises the only registration of a stay that has ended, if it may be a return. The patient stays on its
+// passedOverReturn raises what may be the return of a patient who is said to have left.
+func (in *inbox) passedOverReturn(p person, sum *Summary) {
+	if sum.Discharged == "" || sum.Discharged == OutcomeDied {
+		return
+	}
+	in.passedOverRegistration(p.passage(), sum)
+	if !slices.ContainsFunc(in.alerts, func(a Alert) bool { return a.Kind == AlertStay }) {
+		in.overruledReturn(p, sum)
+	}
+}
+
+// passedOverRegistration raises the only registration of a stay that has ended, if it may be a return. The patient stays on its
 // ward's board until somebody has looked.
-func (in *inbox) passedOverReturn(w *passage, sum *Summary) {
+func (in *inbox) passedOverRegistration(w *passage, sum *Summary) {
 	back := w.passedOver
-	if sum.Discharged == "" || sum.Discharged == OutcomeDied || back.arrival == nil || back.discharge != w.changes.last() {
+	if back.arrival == nil || back.discharge != w.changes.last() {
 		return
 	}
 	alert := in.raise(AlertStay, "A registration is dated before the discharge was typed, and is taken for that stay's. If they have come back, register them with no When",

@@ -47,15 +47,37 @@ func (h history) inFormerPlaces() history {
 }
 
 // openers finds the entries that may be a chart's first record, which says how the key is spelt, and which ward a
-// patient who was never placed is in.
-type openers struct{ earliest event.Position }
+// patient who was never placed is in. It also finds the leaders.
+type openers struct {
+	earliest event.Position
+	lead     leaders
+}
 
 // has is asked of each of a chain's entries in turn.
 func (o *openers) has(i int, e *event.Entry) bool {
+	leading := o.lead.has(e)
 	former, returned := e.Former()
 	if returned && (o.earliest.Seq == 0 || former.Before(o.earliest)) {
 		o.earliest = former
 		return true
 	}
-	return i == 0
+	return i == 0 || leading
+}
+
+// leaders finds a chain's first few entries, as far as one that gives no time of care. They say when a tag was in use.
+type leaders struct {
+	found int
+	done  bool
+}
+
+// has is asked of each of a chain's entries in turn.
+func (l *leaders) has(e *event.Entry) bool {
+	const most = 8
+	if l.done || e.Body == nil {
+		return false
+	}
+	_, timed := NewRecord(e).statedTime()
+	l.found++
+	l.done = !timed || l.found == most
+	return true
 }

@@ -14,9 +14,11 @@ func (s Site) read(entity event.Entity) (history, error) {
 	entries, err := s.Read(entity)
 	h := make(history, len(entries))
 	records := make([]Record, len(entries))
+	var lead leaders
 	for i := range entries {
 		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
+		records[i].leading = lead.has(&entries[i])
 		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
 		if r := &records[i]; s.Unheard != nil && r.byOutsider() && !r.dated() {
 			r.unheard = s.Unheard(r.place().Term)

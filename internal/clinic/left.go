@@ -44,7 +44,7 @@ func (s Site) stayOf(p person) (Summary, *inbox) {
 	}
 	in.place(k, p, &sum)
 	in.treatedOnTag(p, &sum)
-	in.passedOverReturn(p.passage(), &sum)
+	in.passedOverReturn(p, &sum)
 	sum.Alerts = in.alerts
 	return sum, in
 }

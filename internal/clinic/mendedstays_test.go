@@ -1,6 +1,8 @@
 package clinic_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,9 +59,55 @@ func TestNoReturnIsLostToTheLastStaysDischarge(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := patient(t, tell(), "P")
-			knownbug.Expect(t, "N393", p.InCare(), "the patient is on no board, with the alerts %v", p.Alerts)
+			p := expectOnBoard(t, "the board", tell(), "w2", true)
+			equal(t, "in care, or raised", p.Discharged == "" || slices.Contains(openKinds(p.Alerts), "stay"), true)
+			if strings.HasPrefix(name, "typed again") { // which tells nothing new
+				equal(t, "discharged", p.Discharged, "")
+			}
 		})
+	}
+}
+
+func TestAReturnThatIsOnlyAMoveIsNotLost(t *testing.T) {
+	t.Run("with no time, before the last stay's discharge is typed", func(t *testing.T) {
+		s := admitted()
+		s.Now = s.Now.Add(3 * day)
+		s.Write(2, "P", "move", `{"ward":"w2"}`)
+		s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 2*day))
+		p := patient(t, s, "P")
+		knownbug.Expect(t, "N393", p.InCare(), "the patient is on no board, with the alerts %v", p.Alerts)
+	})
+	t.Run("dated an hour back, after a forgotten discharge", func(t *testing.T) {
+		s := forgottenDischarge()
+		s.Write(2, "P", "move", `{"ward":"w2","at":%d}`, ago(s, time.Hour))
+		p := patient(t, s, "P")
+		knownbug.Expect(t, "N393", p.InCare(), "the patient is on no board, with the alerts %v", p.Alerts)
+	})
+}
+
+func TestAStayThatRestsOnASlipIsRaised(t *testing.T) {
+	for name, c := range map[string]struct {
+		timed, struck bool // the discharge, and the reading
+		reading       time.Duration
+		want          []string
+	}{
+		"the discharge has no time": {false, false, 60 * time.Hour, []string{"stay"}},
+		"the reading is struck":     {true, true, 60 * time.Hour, []string{"stay"}},
+		"the reading is of today":   {true, false, time.Hour, nil},
+	} {
+		s := forgottenDischarge()
+		if c.timed {
+			s, _ = leftTwoDaysAgo()
+		}
+		reading := s.Write(2, "T", "vitals", `{"pulse":80,"at":%d}`, ago(s, c.reading))
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		if c.struck {
+			s.Write(2, "P", "correction", `{"target":%q}`, reading)
+		}
+		s.Write(2, "P", "triage", `{"category":"red"}`)
+		equal(t, name, openKinds(expectOnBoard(t, name, s, "w2", true).Alerts), c.want)
+		s.Write(2, "P", "discharge", `{"outcome":"home"}`)
+		equal(t, name+", and discharged", openKinds(expectOnBoard(t, name, s, "w2", false).Alerts), nil)
 	}
 }
 

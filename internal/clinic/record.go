@@ -29,6 +29,7 @@ type Record struct {
 	zone       *time.Location // of the times in its line; nil is UTC
 	wrongClock bool           // its author's clock was plainly wrong
 	first      bool           // of its chain
+	leading    bool           // it is among its chain's first, which every fold reads
 	implied    bool           // it is a tag's record, standing in for a registration
 	copied     bool           // its phone's other boots may have been on another device
 	unheard    []event.Term   // those that an undated outside write's server had not heard of

@@ -171,7 +171,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		in.guessedReturn(p.passage())
 	} else if sum.Discharged != OutcomeDied {
 		in.treatedOnTag(p, &sum)
-		in.passedOverReturn(p.passage(), &sum)
+		in.passedOverReturn(p, &sum)
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))

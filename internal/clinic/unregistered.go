@@ -79,6 +79,8 @@ func (p person) signsOfReturn() history {
 		case r.Missing:
 		case r.Kind == KindCorrection && discharge != nil && discharge.Struck && r.Ref("target") == discharge.ID:
 			discharge, opened = nil, nil
+		case r.Kind == KindDischarge && discharge != nil && r.stands() && r.repeats(discharge):
+			discharge = r
 		case r.Kind == KindDischarge && (r.stands() || discharge == nil): // one that is struck later may be typed again
 			for _, band := range since {
 				used[band] = true
@@ -104,6 +106,12 @@ func (p person) signsOfReturn() history {
 // with no time may have been forgotten until the patient came back, so nothing is known to be dated before that.
 func (r *Record) predates(discharge *Record) bool {
 	return discharge.doneEarlier() && r.stands() && r.doneEarlier() && r.careTime() < discharge.careTime()
+}
+
+// repeats reports whether a discharge is an earlier one that stands, typed again with its time.
+func (r *Record) repeats(discharge *Record) bool {
+	apart := r.At() - discharge.At()
+	return discharge.stands() && r.doneEarlier() && max(apart, -apart) <= closeCare.Milliseconds()
 }
 
 // impliedArrivals stands in for the registration of each tag that a patient came back under.
@@ -206,7 +214,7 @@ func (p person) impliedReturns() history {
 	return slices.DeleteFunc(slices.Clone(p.implied), func(r *Record) bool { return !slices.Contains(p.passage().changes, r) })
 }
 
-// returnOnTag raises a stay that rests only on a tag, if that has no triage or the last discharge was typed after it began.
+// returnOnTag raises a stay that rests only on a tag, if that has no triage, may be a slip, or the last discharge was typed after it began.
 // Its orders may be for drugs to take home, and its triage may be the last stay's, from paper.
 func (in *inbox) returnOnTag(p person) {
 	w := p.passage()
@@ -216,11 +224,35 @@ func (in *inbox) returnOnTag(p person) {
 	}
 	discharge := w.returns[len(w.returns)-1].discharge
 	triaged := func(r *Record) bool { return r.careTime() >= arrival.careTime() && r.Written() >= discharge.Written() }
-	if !slices.ContainsFunc(p.triages(), triaged) {
+	if !slices.ContainsFunc(p.triages(), triaged) || p.restsOnSlip(arrival, discharge) {
 		sign := p.history[slices.IndexFunc(p.history, func(r *Record) bool { return r.ID == arrival.ID })]
 		in.raise(AlertStay, "Care under a wristband that was never registered is taken for a return. If they have not come back, discharge them",
 			history{discharge, sign}, (*Record).Describe)
 	}
+}
+
+// restsOnSlip reports whether an implied arrival only follows the merge of a tag, whose first records were typed after a
+// discharge and are all dated before it.
+func (p person) restsOnSlip(arrival, discharge *Record) bool {
+	if placed, _ := p.placedBands(); !placed[arrival.band()] {
+		return false
+	}
+	leaders := slices.DeleteFunc(p.leadersOfTags(), func(r *Record) bool { return !discharge.before(r) })
+	return len(leaders) > 0 && !slices.ContainsFunc(leaders, func(r *Record) bool { return r.At() >= discharge.At() })
+}
+
+// leadersOfTags gives the first records of care on each tag, struck ones too.
+func (p person) leadersOfTags() (leaders history) {
+	placed, _ := p.placedBands()
+	if placed == nil {
+		return nil
+	}
+	for _, r := range p.history {
+		if r.leading && !placed[r.band()] && r.movable() && r.Kind != KindDischarge {
+			leaders = append(leaders, r)
+		}
+	}
+	return leaders
 }
 
 // treatedOnTag raises treatment on a tag that no discharge accounts for, of a patient who is said to have left. They stay
