@@ -127,7 +127,7 @@ func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool, am
 }
 
 // withoutFinishedDrugs unmarks the orders that are closed, and the doses that others of their order and their drug have
-// followed. It gives the marks as they were if the open orders would then read differently.
+// followed. It gives the marks as they were if the open orders would then read differently, or whether the patient may be back.
 func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []bool) []bool {
 	if slices.ContainsFunc(history, ties) {
 		return keep // its orders may have their doses in another chain
@@ -146,7 +146,7 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 			kept = append(kept, history[i])
 		}
 	}
-	if !reflect.DeepEqual(openOrders(alone(entity, kept)), openOrders(whole)) {
+	if left := alone(entity, kept); !reflect.DeepEqual(openOrders(left), openOrders(whole)) || left.Awaited != whole.Awaited {
 		return keep
 	}
 	return thinned

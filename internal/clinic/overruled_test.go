@@ -106,3 +106,11 @@ func TestPlainPaperworkRaisesNoReturn(t *testing.T) {
 		equal(t, name, openKinds(expectOnBoard(t, name, afterQuietDays("register", steps...), "w2", false).Alerts), nil)
 	}
 }
+
+func TestAnotherWardsPhoneKeepsAFinishedOrderThatSuggestsAReturn(t *testing.T) {
+	s := afterQuietDays("register", leaving, moving.dated(time.Hour))
+	order := s.Write(2, "P", "drug_order", `{"drug":"morphine"}`)
+	s.Write(2, "P", "drug_dose", `{"drug":"morphine","order":%q}`, order)
+	expectOnBoard(t, "the whole chart", s, "w2", true)
+	equal(t, "on the phone's boards", onAnotherWardsPhone(t, s).InCare(), true)
+}
