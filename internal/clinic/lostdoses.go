@@ -48,7 +48,7 @@ func (c *drugChart) doubtLostDoses(f *family) {
 		if dose := lastDose[r.ID]; dose != nil {
 			known = append(known, dose)
 		}
-		outlived := len(known) == 1 && f.writtenOff.Has(r.place())
+		outlived := len(known) == 1 && !r.returned() && f.writtenOff.Has(r.place())
 		o := &c.orders[i]
 		rulesOut := func(r *Record) bool { return sinceLoss(r) && o.leavesNoRoom(r, f.lastLoss) }
 		if o.Open() && (outlived || f.lastLoss.Seq != 0 && !slices.ContainsFunc(known, rulesOut)) {

@@ -29,13 +29,15 @@ func (s Source) Answer(ask wire.AskChart) func() (*wire.Chart, error) {
 		out.Through = extent[len(extent)-1].Last()
 	}
 	writtenOff := s.History.Roster.WrittenOff()
+	returned := s.History.Ledger.Returned()
 	gaps := s.Site.State == report.Gaps
 	return func() (*wire.Chart, error) {
 		chart, err := read()
+		lost := chart.Unnamed.LessReturned(returned)
 		if gaps {
-			out.Sought = chart.Unnamed.Minus(writtenOff)
+			out.Sought = lost.Minus(writtenOff)
 		}
-		out.Cleared = writtenOff.Minus(chart.Unnamed)
+		out.Cleared = writtenOff.Minus(lost)
 		out.Standing = string(chart.Standing.Now())
 		out.MayLack = chart.MayLack
 		abridge(&out, chart, care, ask.Have)

@@ -12,7 +12,8 @@
 //  3. A decoded page only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
 //  4. Only the page that is being stamped ever changes in place. The others are replaced, so a View is a snapshot that
 //     any goroutine may read.
-//  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order.
+//  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order, and
+//     the former positions of an import over lost pages.
 package ledger
 
 import (
@@ -43,6 +44,7 @@ type Ledger struct {
 	decodedPages map[event.Span]*decodedPage
 	sorted       []*decodedPage // cached
 	known        event.Spans
+	returned     event.Spans
 	stamps       *order.Index
 	writers      writers
 	versions     []uint64 // of each chart, by number; zero while it has no entries
@@ -105,6 +107,7 @@ func (l *Ledger) install(d *draft) {
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		d.eachStamp(l.stamps)
 		l.writers.addPage(d)
+		l.noteReturns(d)
 	}
 	if old != nil {
 		l.unfiled -= old.stampedBytes

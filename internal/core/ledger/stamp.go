@@ -86,6 +86,9 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	l.known = l.known.Union(s.known)
 	l.stamps.Add(e.ID, t.last)
 	l.stamps.Link(e.ID, e.After)
+	if former, had := entry.Former(); had {
+		l.returned = l.returned.Union(event.Spans{former.Span()})
+	}
 	if tag, tagged := event.TagIn(e.ID, e.After); tagged {
 		l.writers.add(tag, event.Spans{t.last.Span()})
 	}

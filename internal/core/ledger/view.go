@@ -15,6 +15,7 @@ type View struct {
 	decodedPages []*decodedPage
 	order        *order.Order
 	known        event.Spans
+	returned     event.Spans
 	// Sure leaves out of the history the entries whose place in it is not known.
 	Sure bool
 }
@@ -26,7 +27,7 @@ func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
 func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
 
 func (l *Ledger) viewOf(decodedPages []*decodedPage) *View {
-	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known}
+	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known, returned: l.returned}
 	filling, _ := l.Filling()
 	if i := v.find(filling); i < len(decodedPages) && decodedPages[i].page == filling {
 		v.decodedPages[i] = new(*decodedPages[i])

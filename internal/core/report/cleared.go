@@ -8,11 +8,12 @@ import (
 )
 
 // Cleared is the written-off positions that can hide no entry of a chart, under any spelling of its key. Either an index
-// names their entries, or the directory, which lists the chart under its kinship, shows that they are other charts'.
+// names their entries, or the directory, which lists the chart under its kinship, shows that they are other charts',
+// or they have been imported as new.
 func (s *Snapshot) Cleared(entity, kinship event.Entity) event.Spans {
 	unnamed := s.writtenOff.Minus(s.known)
 	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
-	return s.writtenOff.Minus(its)
+	return s.writtenOff.Minus(its.LessReturned(s.Returned()))
 }
 
 // Sought is the positions that may hide an entry of a chart, and that no index names, no reachable phone has and nobody has
@@ -23,7 +24,7 @@ func (s *Snapshot) Sought(entity, kinship event.Entity) event.Spans {
 		return nil
 	}
 	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
-	return its.Minus(s.writtenOff)
+	return its.LessReturned(s.Returned()).Minus(s.writtenOff)
 }
 
 func (s *Snapshot) sought() event.Spans {
@@ -36,5 +37,6 @@ func (s *Snapshot) sought() event.Spans {
 // Losses changes whenever WrittenOff, Cleared or Sought may.
 func (s *Snapshot) Losses() string {
 	unnamed := s.writtenOff.Minus(s.known).Union(s.sought())
-	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()))
+	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
+		unnamed.LessReturned(s.Returned()))
 }

@@ -10,12 +10,12 @@ func FormerlyAt(at Position) ID {
 	return ID{Phone: formerMark<<16 | PhoneID(at.Term>>BootBits), Boot: uint64(at.Term) & (1<<BootBits - 1), Counter: at.Seq}
 }
 
-// formerIn reports whether an event's After is one that FormerlyAt made.
-func formerIn(id, after ID) bool { return after.Phone>>16 == formerMark && after.Phone != id.Phone }
+// NamesFormer reports whether an event's After is one that FormerlyAt made.
+func NamesFormer(id, after ID) bool { return after.Phone>>16 == formerMark && after.Phone != id.Phone }
 
 // Former is the position that the entry had before its page was lost, if it has been imported since.
 func (e *Entry) Former() (at Position, had bool) {
-	if !formerIn(e.ID, e.After) {
+	if !NamesFormer(e.ID, e.After) {
 		return at, false
 	}
 	at = Position{Term: Term(e.After.Phone)<<BootBits | Term(e.After.Boot), Seq: e.After.Counter}
@@ -31,4 +31,18 @@ func (e *Entry) FirstPlace() Position {
 }
 
 // LostLink reports whether an import has given an event its After, in place of the one that it was written with.
-func LostLink(id, after ID) bool { return after == Unlinked || formerIn(id, after) }
+func LostLink(id, after ID) bool { return after == Unlinked || NamesFormer(id, after) }
+
+// LessReturned leaves out of some lost positions each page's stretch whose entries have all been imported since.
+// Part of one is not worth the spans that it would take.
+func (a Spans) LessReturned(returned Spans) (left Spans) {
+	if len(returned) == 0 {
+		return a
+	}
+	for piece := range a.ByPage() {
+		if !returned.Covers(piece) {
+			left = left.Extend(piece)
+		}
+	}
+	return left
+}

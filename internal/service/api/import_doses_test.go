@@ -6,22 +6,51 @@ import (
 	"testing"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
+
+// withALostOrder has lost a page with an order and its dose on P-2, and an order with no dose on P-3.
+func withALostOrder(t *testing.T) (s *site, export string) {
+	const page = 4
+	s = newSite(t, 4, server.Config{PageSize: page})
+	s.write(0, line("P-2", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-2", "drug_dose", `{"drug":"gentamicin"}`),
+		line("P-3", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-3", "note", `{"text":"last"}`))
+	s.syncAll()
+	s.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page)...)
+	return s, s.loseFirstPage(page)
+}
+
+func (s *site) expectDue(when string, want bool, keys ...string) {
+	s.t.Helper()
+	for _, key := range keys {
+		chart := s.do(request{path: v1 + "charts/patient/" + key + "?partial"}).Body.String()
+		due, sure := strings.Contains(chart, `"due":[{`), strings.Contains(chart, `"alerts":[]`)
+		if due != want || sure != want || key == "P-2" && !strings.Contains(chart, `"drug_dose"`) {
+			s.t.Errorf("%s, %s is %s", when, key, chart)
+		}
+	}
+}
 
 func TestAnOrderIsDueAgainOnceItsLostPageIsImportedAsNew(t *testing.T) {
 	t.Parallel()
-	const page = 4
-	s := newSite(t, 4, server.Config{PageSize: page})
-	s.write(0, line("P-2", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-2", "drug_dose", `{"drug":"gentamicin"}`),
-		line("P-3", "note", `{"text":"a"}`), line("P-3", "note", `{"text":"b"}`))
-	s.syncAll()
-	s.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page)...)
-	check(s.importOwn(s.loseFirstPage(page), true))
+	s, export := withALostOrder(t)
+	check(s.importOwn(export, true))
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
-	chart := s.do(request{path: v1 + "charts/patient/P-2?partial"}).Body.String()
-	if !strings.Contains(chart, `"drug_dose"`) {
-		t.Fatalf("the dose is not back: %s", chart)
-	}
-	knownbug.Expect(t, "N391", strings.Contains(chart, `"due":[{`) && strings.Contains(chart, `"alerts":[]`), "the order is still in doubt: %s", chart)
+	s.expectDue("after the import", true, "P-2", "P-3")
+	s.syncAll()
+	s.stop()
+	s.replace()
+	s.await(v1+"status", fields{"state": "gaps", "events": "8"})
+	s.expectDue("on a replacement", true, "P-2", "P-3")
+	check(s.api.do(t.Context(), func(core *server.Server) { check(core.WriteOffGap(core.EveryPosition(), true)) }))
+	s.expectDue("after a write-off", true, "P-2", "P-3")
+}
+
+func TestAnOrderStaysInDoubtIfOnlyPartOfItsLostPageIsImported(t *testing.T) {
+	t.Parallel()
+	s, export := withALostOrder(t)
+	kept := slices.DeleteFunc(slices.Collect(strings.Lines(export)), func(l string) bool { return strings.Contains(l, `"last"`) })
+	check(s.importOwn(strings.Join(kept, ""), true))
+	s.expectDue("after the import", false, "P-2", "P-3")
+	check(s.api.do(t.Context(), func(core *server.Server) { check(core.WriteOffGap(core.EveryPosition(), true)) }))
+	s.expectDue("after a write-off", false, "P-2", "P-3")
 }

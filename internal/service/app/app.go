@@ -170,6 +170,9 @@ func (a *App) report(out phone.Output) {
 // touch notes that an entry was filed in a chart or, if there is none, that the chart changed in some other way.
 func (a *App) touch(entity event.Entity, e *event.Entry) {
 	a.behind.counted = false
+	if e != nil {
+		a.behind.losses.noteEntry(e)
+	}
 	if a.open.touch(entity, e) || entity.Type == pictureType {
 		a.version++
 	}

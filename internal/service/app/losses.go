@@ -13,12 +13,14 @@ import (
 type losses struct {
 	since    lossBasis
 	answered map[event.Entity]bool
+	returned event.Position // of the last entry that was filed, of those imported over a lost page
 }
 
 type lossBasis struct {
 	term     event.Term
 	standing string
 	board    event.Hash // which changes at a write-off
+	returned event.Position
 }
 
 func (l *losses) noteAnswer(entity event.Entity) {
@@ -27,10 +29,16 @@ func (l *losses) noteAnswer(entity event.Entity) {
 	}
 }
 
+func (l *losses) noteEntry(e *event.Entry) {
+	if _, imported := e.Former(); imported && l.returned.Before(e.Position) {
+		l.returned = e.Position
+	}
+}
+
 func (a *App) noticeLosses(engine phone.Status) {
-	basis := lossBasis{term: engine.Term, standing: engine.Standing, board: a.board.Basis}
+	basis := lossBasis{term: engine.Term, standing: engine.Standing, board: a.board.Basis, returned: a.behind.losses.returned}
 	if basis != a.behind.losses.since {
-		a.behind.losses = losses{since: basis, answered: map[event.Entity]bool{}}
+		a.behind.losses = losses{since: basis, answered: map[event.Entity]bool{}, returned: basis.returned}
 		if len(a.writtenOff()) > 0 || len(a.inDoubtOfLoss()) > 0 {
 			a.behind.listChanged()
 		}

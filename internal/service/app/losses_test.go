@@ -32,6 +32,10 @@ func loseADosesPage(t *testing.T, writeOff bool) {
 		w.shift(1)
 		w.write(patient("P-dosed"), "drug_dose", `{"drug":"insulin"}`)
 		w.shift(40)
+		var exported []event.Entry
+		w.do(func(srv *server.Server) {
+			must(0, srv.Snapshot().History(func(e *event.Entry) error { exported = append(exported, *e); return nil }))
+		})
 		w.stop()
 		lost := event.Span{From: weekPage + 1, To: 2 * weekPage}
 		for _, a := range w.apps {
@@ -78,5 +82,33 @@ func loseADosesPage(t *testing.T, writeOff bool) {
 		a = openOffline(t, a.records, a.cache)
 		a.settle()
 		expect("with no server", func(key string) clinic.Summary { return must(a.site().Summary(key)) })
+		a.Close()
+		w.apps[len(w.apps)-1] = w.open(Config{Store: a.records, Cache: a.cache})
+		w.useAll(20 * time.Second)
+		w.importLostDose(exported[lost.From-1 : lost.To])
 	})
+}
+
+// importLostDose imports a lost page as new, and expects the order to be due on the last app, and after the server restarts.
+func (w *week) importLostDose(page []event.Entry) {
+	w.do(func(srv *server.Server) {
+		for _, e := range page {
+			e.After = event.FormerlyAt(e.Position)
+			must(srv.Import(e.Event, e.Stamped))
+		}
+	})
+	for _, when := range []string{"after the import", "after a restart"} {
+		w.shift(2)
+		var view cases.View
+		w.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
+		onServer, _ := view.Site(cases.KinOf(view.Named())).Within(view.Charts, clinic.Need{})
+		for _, line := range []clinic.Summary{must(onServer.Summary("P-dosed")), *w.apps[len(w.apps)-1].board.Lines[patient("P-dosed")].Patient} {
+			if len(line.Due) != 1 || len(line.Alerts) != 0 {
+				w.t.Errorf("%s, it has %v due, and the alerts %v", when, line.Due, line.Alerts)
+			}
+		}
+		w.stop()
+		w.start()
+		w.useAll(time.Minute)
+	}
 }
