@@ -13,5 +13,9 @@
 ## N365, open
 
 If green's page is not lost, it is sealed and cannot be restated. Red's `after` has room for one former position, and needs the first for its place in the chart and for its first successors.
-The chart has an alert, which a new triage ends. A fix needs a record of the further positions that reaches apps too; none was tried.
+The chart has an alert, which a new triage ends. A fix needs a record of the further positions that reaches apps too.
 `TestARecordThatIsImportedAsNewTwiceIsStillReplacedByOneThatWasNotLost` is expected to fail.
+
+**Tried.** The import stamped such a record a second time, with the further position in that stamp's `after`, and a chart counted it among the record's stamps. The test passed, on a replacement too.
+But once one other write had put the two stamps in different pages, the chart and the board were in dispute again, since a chain is read a page at a time. And an export does not give a second stamp's `after`, so a further import would lose it.
+Mending both means a new field in exports, and a server that knowingly stamps an id again, against [the design](../../docs/design.md). That is too much to seal into histories for a needless alert, so it was not kept.
