@@ -68,7 +68,11 @@ func describeOrder(r *Record) string {
 	if hours, _ := interval(r.get("every_h")); hours > 0 {
 		every = "every " + r.Field("every_h") + " h"
 	}
-	line := joined(": ", "Ordered", joined(" ", r.Dose(), every, bracketed(orderStanding(r))))
+	from := ""
+	if first := r.firstDue(); first != r.At() {
+		from = "from " + inZone(first, r.zone).Format(zonedLayout)
+	}
+	line := joined(": ", "Ordered", joined(" ", r.Dose(), every, from, bracketed(orderStanding(r))))
 	return joined(". ", line, labelled("Not understood: timing", r.fhirSchedule()))
 }
 
@@ -130,7 +134,8 @@ func describeTransfusion(r *Record) string {
 	if r.NotDone() {
 		verb = "Not transfused:"
 	}
-	return joined(", ", joined(" ", verb, labelled("unit", r.Key(UnitType)), labelled("into", r.Key(PatientType)), bracketed(unfinished(r))),
+	units := joined(" and ", r.Units()...)
+	return joined(", ", joined(" ", verb, labelled("unit", units), labelled("into", r.Key(PatientType)), bracketed(unfinished(r))),
 		around("", r.Field("volume_ml"), " ml"), emergency, labelled("reaction:", r.Field("reaction")))
 }
 

@@ -179,3 +179,13 @@ func (b *bag) usesInWords() (words []string) {
 	}
 	return words
 }
+
+// Units gives the label of each unit that a record names. Another system may write several bags as one transfusion.
+func (r *Record) Units() (labels []string) {
+	for _, e := range r.Entities {
+		if TypeOf(e) == UnitType {
+			labels = append(labels, e.Key)
+		}
+	}
+	return labels
+}

@@ -1,6 +1,7 @@
 package clinic_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,4 +161,21 @@ func TestWarningsAtTheFridge(t *testing.T) {
 	s.Write(1, "G1", "blood_return", `{}`)
 	equal(t, "available until midnight", unit(t, s).Available(after(21*time.Hour), clinic.DefaultLimits), true)
 	equal(t, "and after it", unit(t, s).Cautions(after(22*time.Hour), clinic.DefaultLimits), []string{"This unit has expired."})
+}
+
+func TestEachUnitOfOneTransfusionIsChecked(t *testing.T) {
+	const suits, clashes = "G-1", "G-2"
+	for _, units := range []string{suits + " " + clashes, clashes + " " + suits} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"blood_group":"O-"}`)
+		s.Write(1, suits, "blood_receive", `{"group":"O-","product":"red_cells"}`)
+		s.Write(1, clashes, "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		s.Write(1, "P "+units, "transfusion", `{}`)
+		p := patient(t, s, "P")
+		equal(t, units, openKinds(p.Alerts), []string{"mismatch"})
+		equal(t, "its line", p.Timeline[1].Describe(), "Transfused unit "+strings.Replace(units, " ", " and ", 1)+" into P")
+
+		s.Write(2, "Q "+clashes, "transfusion", `{}`)
+		equal(t, units+", in two patients", slices.Contains(openKinds(patient(t, s, "P").Alerts), "unit"), true)
+	}
 }

@@ -13,35 +13,54 @@ func (in *inbox) mismatches(k knowledge, p person) error {
 		return nil
 	}
 	groups := k.currentGroups(p.groupings()).values(writtenGroup) // all of them, since one that is disputed may be the true one
-	bags := map[string]*bag{}                                     // by label, so that each donation is read once
-	reasons := map[*bag]string{}
+	if len(groups) == 0 {
+		return nil
+	}
+	check := groupCheck{site: in.site, groups: groups, bags: map[string]*bag{}, reasons: map[*bag]string{}}
 	for _, r := range transfusions {
-		key := r.Key(UnitType)
-		if key == "" || len(groups) == 0 {
-			continue
-		}
-		if bags[key] == nil {
-			d, err := in.site.donation(key)
+		var reasons []string
+		for _, label := range r.Units() {
+			reason, err := check.against(label)
 			if err != nil {
 				return err
 			}
-			for _, b := range d {
-				for label := range b.chains {
-					bags[label.Key] = b
-				}
-			}
+			reasons = append(reasons, reason)
 		}
-		b := bags[key]
-		if _, judged := reasons[b]; !judged {
-			for _, contents := range slices.Concat([]*bag{b}, b.candidates) {
-				reasons[b] = cmp.Or(reasons[b], contents.unsuitable(groups))
-			}
-		}
-		if reasons[b] != "" {
-			in.raise(AlertMismatch, reasons[b]+" Check the patient for a reaction", history{r}, (*Record).Describe)
+		if why := joined(" ", slices.Compact(reasons)...); why != "" {
+			in.raise(AlertMismatch, why+" Check the patient for a reaction", history{r}, (*Record).Describe)
 		}
 	}
 	return nil
+}
+
+// A groupCheck holds units against one patient's groups.
+type groupCheck struct {
+	site    Site
+	groups  []string
+	bags    map[string]*bag // by label, so that each donation is read once
+	reasons map[*bag]string
+}
+
+// against says why the unit with a label does not suit the patient, or nothing.
+func (c groupCheck) against(key string) (string, error) {
+	if c.bags[key] == nil {
+		d, err := c.site.donation(key)
+		if err != nil {
+			return "", err
+		}
+		for _, b := range d {
+			for label := range b.chains {
+				c.bags[label.Key] = b
+			}
+		}
+	}
+	b := c.bags[key]
+	if _, judged := c.reasons[b]; !judged {
+		for _, contents := range slices.Concat([]*bag{b}, b.candidates) {
+			c.reasons[b] = cmp.Or(c.reasons[b], contents.unsuitable(c.groups))
+		}
+	}
+	return c.reasons[b], nil
 }
 
 // unsuitable says why a bag, as any of its receipts gives it, does not suit one of a patient's groups.

@@ -63,6 +63,16 @@ func (r *Record) At() int64 {
 	return r.Written()
 }
 
+// Began is At, but puts an operation on the day that it began, though its note is often written after midnight.
+func (r *Record) Began() int64 {
+	if r.Kind == KindSurgery {
+		if start, ok := r.Moment("start"); ok {
+			return start
+		}
+	}
+	return r.At()
+}
+
 // Written is when the record was written: by its author's clock or, where that was plainly wrong, by the server's.
 func (r *Record) Written() int64 {
 	if r.wrongClock {

@@ -78,11 +78,11 @@ func (in *inbox) sharedUnits(p person) error {
 	byID := map[string]Alert{}
 	site := in.site
 	site.charted = p.family
+	var given []string
 	for _, r := range p.of(KindTransfusion) {
-		key := r.Key(UnitType)
-		if key == "" {
-			continue
-		}
+		given = append(given, r.Units()...)
+	}
+	for _, key := range given {
 		if units[key] == nil {
 			donation, err := site.Donation(key)
 			if err != nil {

@@ -30,9 +30,11 @@ func (s Site) clock(ms int64) string { return inZone(ms, s.Zone).Format("15:04 o
 // date gives a date and a time at the site.
 func (s Site) date(ms int64) string { return inZone(ms, s.Zone).Format("2 Jan 2006 15:04") }
 
-// period puts a record's start and end in words. It names the zone, since a record's line also goes into exports.
+// zonedLayout names the zone, since a record's line also goes into exports.
+const zonedLayout = "2 Jan 2006 15:04 MST"
+
+// period puts a record's start and end in words.
 func (r *Record) period() string {
-	const layout = "2 Jan 2006 15:04 MST"
 	start, started := r.Moment("start")
 	end, ended := r.Moment("end")
 	from := inZone(start, r.zone)
@@ -41,11 +43,11 @@ func (r *Record) period() string {
 	case started && ended && from.Format("2 Jan 2006 MST") == to.Format("2 Jan 2006 MST"):
 		return "from " + from.Format("2 Jan 2006 15:04") + " to " + to.Format("15:04 MST")
 	case started && ended:
-		return "from " + from.Format(layout) + " to " + to.Format(layout)
+		return "from " + from.Format(zonedLayout) + " to " + to.Format(zonedLayout)
 	case started:
-		return "started " + from.Format(layout)
+		return "started " + from.Format(zonedLayout)
 	case ended:
-		return "ended " + to.Format(layout)
+		return "ended " + to.Format(zonedLayout)
 	}
 	return ""
 }

@@ -144,7 +144,7 @@ func (p *Patient) add(r *clinic.Record, f fact) {
 		return
 	}
 	f.record = r.ID
-	f.at = timeOf(r)
+	f.at = r.Began()
 	p.facts = append(p.facts, f)
 }
 
@@ -162,7 +162,7 @@ func dated(r *clinic.Record) bool {
 // that it gives, whose report nobody may ever look at.
 func (p *Patient) checkDate(r *clinic.Record) {
 	const day = 24 * 60 * 60 * 1000
-	if late := r.Written() - timeOf(r); late > 14*day || late < -day {
+	if late := r.Written() - r.Began(); late > 14*day || late < -day {
 		p.facts = append(p.facts, fact{source: doubt, at: r.Written(), record: r.ID, text: farOff})
 	}
 }
@@ -170,16 +170,8 @@ func (p *Patient) checkDate(r *clinic.Record) {
 func (p *Patient) doubt(r *clinic.Record, reason string) {
 	if key := (doubtOf{r.ID, reason}); !p.doubted[key] {
 		p.doubted[key] = true
-		p.facts = append(p.facts, fact{source: doubt, at: timeOf(r), record: r.ID, text: reason})
+		p.facts = append(p.facts, fact{source: doubt, at: r.Began(), record: r.ID, text: reason})
 	}
-}
-
-// timeOf puts an operation on the day that it began, though its note is often written after midnight.
-func timeOf(r *clinic.Record) int64 {
-	if start, ok := r.Moment("start"); ok && r.Kind == clinic.KindSurgery {
-		return start
-	}
-	return r.At()
 }
 
 func codesOf(ticks []clinic.Tick) (codes []string) {

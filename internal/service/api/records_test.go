@@ -60,3 +60,11 @@ func TestAMergeBetweenTheFirstPartOfAnAnswerAndTheNextLosesNothing(t *testing.T)
 		t.Errorf("the parts had %d records, of %d", found, patients*doses)
 	}
 }
+
+func TestAQuestionAboutADayHasTheOperationsThatBeganOnIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "surgery", `{"procedure":"Laparotomy","start":"2026-02-02T21:00:00Z","end":"2026-02-02T23:30:00Z"}`))
+	s.gives("/records?from=2026-02-02&to=2026-02-02", "records.#.[patient,at]", `[["P-1",1770066000000]]`)
+	s.gives("/records?from=2026-02-03", "records.#.patient", `[]`)
+}

@@ -154,7 +154,10 @@ func (a *App) bloodIsBehind(entities []event.Entity, timeline []*clinic.Record) 
 
 func unitsGiven(timeline []*clinic.Record) (units []event.Entity) {
 	for _, r := range timeline {
-		if key := r.Key(clinic.UnitType); r.Kind == clinic.KindTransfusion && key != "" {
+		if r.Kind != clinic.KindTransfusion {
+			continue
+		}
+		for _, key := range r.Units() {
 			units = append(units, unit(key))
 		}
 	}

@@ -294,8 +294,8 @@ func foldFamily(site clinic.Site, read event.ChartReader, entity event.Entity) (
 			f.patients = append(f.patients, daily.Digest(c, allowance.Cut()))
 		}
 		for _, r := range c.Timeline {
-			f.first = min(f.first, r.At())
-			f.last = max(f.last, r.At())
+			f.first = min(f.first, r.Began())
+			f.last = max(f.last, r.Began())
 		}
 	}
 	if allowance.Omitted(clinic.TypeOf(entity)) > 0 { // what was left out may be of any time

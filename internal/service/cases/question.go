@@ -104,7 +104,7 @@ func (f filter) matches(site clinic.Site, timeline []*clinic.Record) (records []
 		}
 	}
 	for _, r := range timeline {
-		if !r.Struck && !r.Missing && f.fitsDrug(r, ordered) && r.At() >= f.from && r.At() < f.to && f.fitsCarer(site, r) {
+		if !r.Struck && !r.Missing && f.fitsDrug(r, ordered) && r.Began() >= f.from && r.Began() < f.to && f.fitsCarer(site, r) {
 			records = append(records, r)
 		}
 	}
@@ -143,7 +143,7 @@ func remembered(known map[string]bool, text, asked string, names func(text, aske
 // foundOf keeps none of the chart's memory.
 func foundOf(site clinic.Site, r *clinic.Record, c clinic.Case) Found {
 	return Found{
-		ID: r.ID, Kind: r.Kind, At: r.At(), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(clinic.UnitType),
+		ID: r.ID, Kind: r.Kind, At: r.Began(), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(clinic.UnitType),
 		Text: shortened(r.Describe()), By: shortened(r.Field("by")), Recorder: shortened(r.Field("recorder")), Author: site.Author(r.ID),
 	}
 }

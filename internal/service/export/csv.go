@@ -51,7 +51,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
 			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), label,
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
-			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(charts.unitOf(r)),
+			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
 		)
 	}
 	encode := func(b []byte, e *event.Entry) []byte {

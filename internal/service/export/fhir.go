@@ -33,7 +33,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 			r.Author = src.Author(r.ID)
 			var resources []object
 			r.Closely(func() {
-				resources = eventResources(r, chart, charts.unitOf(r))
+				resources = eventResources(r, chart, charts.unitsOf(r))
 				resources = append(resources, provenance(r, resources))
 			})
 			meta := sure

@@ -45,7 +45,13 @@ func order(r *clinic.Record, chart *notes) object {
 	if !o.Repeats() {
 		repeat = object{{"count", 1}}
 	}
-	timing := object{{"repeat", when(o.UnreadEvery == "", repeat)}, {"code", concept(o.UnreadEvery)}}
+	if o.UnreadEvery != "" {
+		repeat = nil
+	}
+	if o.DueAt != o.Time {
+		repeat = append(repeat, member{"boundsPeriod", object{{"start", instant(o.DueAt)}}})
+	}
+	timing := object{{"repeat", repeat}, {"code", concept(o.UnreadEvery)}}
 	return resource("MedicationRequest", r.ID.String(), object{
 		status(r, requestStatus(r, chart)), chart.subject(r), note(r), medication(r),
 		{"intent", cmp.Or(r.Intent(), "order")},

@@ -9,8 +9,8 @@ import (
 )
 
 // eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
-// The unit is the key of the bag that it names, if any.
-func eventResources(r *clinic.Record, chart *notes, unit string) []object {
+// The units are the keys of the bags that it names.
+func eventResources(r *clinic.Record, chart *notes, units []string) []object {
 	switch patient := r.Key(clinic.PatientType) != ""; {
 	case patient && r.Kind == clinic.KindTriage:
 		return []object{triage(r, chart)}
@@ -23,9 +23,9 @@ func eventResources(r *clinic.Record, chart *notes, unit string) []object {
 	case patient && r.Kind == clinic.KindDose:
 		return []object{dose(r, chart)}
 	case patient && (isOperation(r) || r.Kind == clinic.KindTransfusion):
-		return []object{procedure(r, chart, bloodProduct(unit))}
+		return []object{procedure(r, chart, bloodProducts(units))}
 	}
-	resources := []object{document(r, chart, bloodProduct(unit))}
+	resources := []object{document(r, chart, bloodProducts(units))}
 	if r.Key(clinic.PatientType) != "" {
 		for i, listed := range r.Allergies() { // in a registration
 			resources = append(resources, allergy(r, chart, r.ID.String()+"."+strconv.Itoa(i+1), listed))
@@ -110,8 +110,12 @@ func isOperation(r *clinic.Record) bool {
 	return r.Kind == clinic.KindSurgery && r.Field("addendum_to") == ""
 }
 
-// procedure has its unit in an extension, since R4's usedReference cannot point to one.
-func procedure(r *clinic.Record, chart *notes, unit any) object {
+// procedure has each unit in an extension, since R4's usedReference cannot point to one.
+func procedure(r *clinic.Record, chart *notes, units list) object {
+	var extensions list
+	for _, unit := range units {
+		extensions = append(extensions, object{{"url", ownSystem + "blood-product"}, {"valueReference", unit}})
+	}
 	start, started := r.Moment("start")
 	performed := member{"performedDateTime", instant(cmp.Or(start, r.At()))}
 	if end, ended := r.Moment("end"); started && ended && start <= end {
@@ -122,13 +126,18 @@ func procedure(r *clinic.Record, chart *notes, unit any) object {
 		{"code", concept(cmp.Or(r.Procedure(), r.Kind))},
 		{"reasonCode", list{concept(r.Field("indication"))}},
 		{"bodySite", list{concept(r.Field("side"))}},
-		{"extension", when(unit != nil, list{object{{"url", ownSystem + "blood-product"}, {"valueReference", unit}}})},
+		{"extension", extensions},
 	})
 }
 
-func bloodProduct(key string) any { return reference("BiologicallyDerivedProduct", key) }
+func bloodProducts(keys []string) (references list) {
+	for _, key := range keys {
+		references = append(references, reference("BiologicallyDerivedProduct", key))
+	}
+	return references
+}
 
-func document(r *clinic.Record, chart *notes, unit any) object {
+func document(r *clinic.Record, chart *notes, units list) object {
 	first := r.Entities[0]
 	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
 	return resource("DocumentReference", r.ID.String(), object{
@@ -137,6 +146,6 @@ func document(r *clinic.Record, chart *notes, unit any) object {
 		{"date", instant(r.Time)},
 		{"description", r.Describe()},
 		{"content", list{object{{"attachment", attachment}}}},
-		{"context", object{{"related", list{unit}}}},
+		{"context", object{{"related", units}}},
 	})
 }

@@ -126,3 +126,26 @@ func TestFHIRHasAnAllergyInDoubtOnBothPatients(t *testing.T) {
 	s.Write(1, "P-2 P-1", "correction", `{"target":%q}`, merge)
 	inFHIR(t, s, "AllergyIntolerance", "[patient.display,code.text]", `[["P-2","penicillin"],["P-1","penicillin"]]`)
 }
+
+func TestExportsHaveEachUnitOfATransfusion(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P G-1 G-2", "transfusion", `{}`)
+	both := "[" + addressOf(t, s, "BiologicallyDerivedProduct", "G-1") + "," + addressOf(t, s, "BiologicallyDerivedProduct", "G-2") + "]"
+	inFHIR(t, s, "Procedure", "extension.#.valueReference.reference", "["+both+"]")
+	if table := exportOf(t, s, "csv"); !strings.Contains(table, `,P,"G-1, G-2"`) {
+		t.Errorf("the table is %s", table)
+	}
+}
+
+func TestAFHIROrderKeepsItsStart(t *testing.T) {
+	const start = `"2026-03-06T08:00:00Z"`
+	for _, timing := range []string{`{"event":[` + start + `]}`, `{"repeat":{"count":1,"boundsPeriod":{"start":` + start + `}}}`} {
+		s := clinictest.New()
+		s.Write(0, "P", "drug_order", `{"resourceType":"MedicationRequest","status":"active","drug":"x","dosageInstruction":[{"timing":%s}]}`, timing)
+		s.Write(0, "P", "drug_order", `{"drug":"y"}`)
+		inFHIR(t, s, "MedicationRequest", "[dosageInstruction.0.timing.repeat.boundsPeriod.start]", `[["2026-03-06T08:00:00Z"],[]]`)
+		if line := clinic.NewRecord(&s.Entries[0]).Describe(); !strings.Contains(line, "from 6 Mar 2026 08:00 UTC") {
+			t.Errorf("its line is %q", line)
+		}
+	}
+}

@@ -120,12 +120,12 @@ func (g *guide) doubts(e *event.Entry) bool {
 	return slices.ContainsFunc(e.Entities, func(entity event.Entity) bool { return g.byEntity[entity].cut })
 }
 
-// unitOf is the key of the bag that a record names, or empty.
-func (g *guide) unitOf(r *clinic.Record) string {
+// unitsOf gives the key of each bag that a record names.
+func (g *guide) unitsOf(r *clinic.Record) (keys []string) {
 	for _, entity := range r.Entities {
 		if clinic.TypeOf(entity) == clinic.UnitType {
-			return g.byEntity[entity].KeyFor(clinic.UnitType, entity.Key)
+			keys = append(keys, g.byEntity[entity].KeyFor(clinic.UnitType, entity.Key))
 		}
 	}
-	return ""
+	return slices.Compact(keys)
 }

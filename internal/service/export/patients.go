@@ -109,8 +109,8 @@ func patientCells(c clinic.Case, standing string) []string {
 	}
 	for _, stay := range c.Stays {
 		for _, r := range stay.Records {
-			if isOperation(r) && !r.NotDone() && r.Field("procedure") != "" {
-				operations = append(operations, r.Field("procedure"))
+			if isOperation(r) && !r.NotDone() && r.Procedure() != "" {
+				operations = append(operations, r.Procedure())
 			}
 		}
 	}

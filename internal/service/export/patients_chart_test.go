@@ -101,3 +101,9 @@ func TestThePatientListLeavesOutAWristbandWhoseRecordsWereAllMoved(t *testing.T)
 	s.Write(1, "P-1 P-2", "split", `{"into":"P-2","records":[%q]}`, order)
 	inList(t, s, "wristband", "P-2")
 }
+
+func TestThePatientListHasAnOperationThatCameAsFHIR(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P-1", "surgery", `{"resourceType":"Procedure","status":"completed","code":{"text":"Laparotomy"}}`)
+	inList(t, s, "operations", "Laparotomy")
+}
