@@ -13,3 +13,5 @@ A page's lost stretch that has come back whole no longer puts an order in doubt.
 
 **Cost.** A start reads each page of such an import once. The doubt stays if the file lacks any position of the stretch, as it does a second stamp.
 An app that files no entry of the import keeps the doubt until it next asks for the chart.
+
+**Its test was flaky** while it was expected to fail. Its server had no `Care`, which every real one has. So whenever the phones had the lost page's counts in time, those were filed under no chart, and seemed to clear this one.

@@ -5,13 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
 )
 
 // withALostOrder has lost a page with an order and its dose on P-2, and an order with no dose on P-3.
 func withALostOrder(t *testing.T) (s *site, export string) {
 	const page = 4
-	s = newSite(t, 4, server.Config{PageSize: page})
+	s = newSite(t, 4, server.Config{PageSize: page, Care: clinic.Care{}}) // without Care, the counts of a lost page name no chart
 	s.write(0, line("P-2", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-2", "drug_dose", `{"drug":"gentamicin"}`),
 		line("P-3", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-3", "note", `{"text":"last"}`))
 	s.syncAll()
@@ -22,7 +23,14 @@ func withALostOrder(t *testing.T) (s *site, export string) {
 func (s *site) expectDue(when string, want bool, keys ...string) {
 	s.t.Helper()
 	for _, key := range keys {
-		chart := s.do(request{path: v1 + "charts/patient/" + key + "?partial"}).Body.String()
+		var chart string
+		s.eventually(func() string {
+			chart = s.do(request{path: v1 + "charts/patient/" + key + "?partial"}).Body.String()
+			if strings.Contains(chart, `"state":"rebuilding"`) {
+				return "the rebuild goes on: " + chart
+			}
+			return ""
+		})
 		due, sure := strings.Contains(chart, `"due":[{`), strings.Contains(chart, `"alerts":[]`)
 		if due != want || sure != want || key == "P-2" && !strings.Contains(chart, `"drug_dose"`) {
 			s.t.Errorf("%s, %s is %s", when, key, chart)
