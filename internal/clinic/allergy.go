@@ -16,11 +16,17 @@ type Allergy struct {
 	Severity  string   `json:"severity,omitempty"`
 }
 
+// substanceFields are where an allergy may name its substance. In FHIR, any one of a concept's codings may have its name.
+var substanceFields = []string{
+	"substance", "code", "code.coding.#(display).display", "text", "note",
+	"reaction.0.substance", "reaction.0.substance.coding.#(display).display",
+}
+
 // Allergy reads an allergy event. One in a shape that is not understood is still shown, as a prompt to look.
 func (r *Record) Allergy() Allergy {
 	return Allergy{
 		ID:        r.ID,
-		Substance: cmp.Or(r.Field("substance", "code", "code.coding.0.display", "text", "note"), "unspecified (see the chart)"),
+		Substance: cmp.Or(r.Field(substanceFields...), "unspecified (see the chart)"),
 		Reaction:  r.Field("reaction", "reaction.0.manifestation.0"),
 		Severity:  r.Field("severity", "criticality"),
 	}

@@ -62,3 +62,16 @@ func TestAFirstDoseWarnsThatItsOrderHasNotBegun(t *testing.T) {
 		}
 	}
 }
+
+func TestAFHIRAllergyWarnsWhereverItNamesItsSubstance(t *testing.T) {
+	for _, fields := range []string{
+		`"code":{"coding":[{"code":"7980"},{"code":"764146007","display":"Penicillin"}]}`,
+		`"reaction":[{"substance":{"text":"Penicillin"}}]`,
+		`"reaction":[{"substance":{"coding":[{"code":"7980"},{"display":"Penicillin"}]}}]`,
+	} {
+		s := clinictest.New()
+		s.Write(0, "P", "allergy", `{"resourceType":"AllergyIntolerance",%s}`, fields)
+		mentions(t, fields, []string{warnings(t, s, "drug_dose", `{"drug":"amoxicillin"}`)}, "Allergic to Penicillin")
+		mentions(t, "its line", []string{patient(t, s, "P").Timeline[0].Describe()}, "Allergy: Penicillin")
+	}
+}

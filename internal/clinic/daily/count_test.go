@@ -254,3 +254,14 @@ func TestAFaultInTheItemsIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstStayWithNoRegistrationIsStillListedAfterAReturn(t *testing.T) {
+	s := clinictest.New()
+	s.Now = at(2, 9, 0)
+	s.Write(1, "P", "move", `{"ward":"2","bed":"1"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Now = at(5, 9, 0)
+	s.Write(1, "P", "register", `{"sex":"male","age":"30","ward":"2","report_items":["7"]}`)
+	same(t, whoIsCounted(t, reportOf(s, "2026-03-02").Uncounted), map[string]string{"Has records, and no registration": "P:3"})
+	same(t, whoIsCounted(t, reportOf(s, "2026-03-05").Uncounted), map[string]string{})
+}

@@ -96,6 +96,8 @@ func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 		if len(c.Rivals) > 0 {
 			p.doubt(stay.Arrival, sharedBand)
 		}
+	} else if stay.Arrival != nil && c.Stays[len(c.Stays)-1].Arrival != stay.Arrival {
+		p.doubt(stay.Arrival, unregistered) // a later stay's registration does not count this one
 	}
 	p.addTicks(ticks)
 	for _, r := range stay.Records {
