@@ -102,18 +102,28 @@ func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.S
 	}
 	stranded := l.stranded(page)
 	if level != run.Whole {
-		if len(need) > 0 {
-			return share.Essentials, need, l.Pile.Lacks(need, share.Essentials)
-		}
-		if len(stranded) == 0 {
-			return 0, nil, 0
-		}
-		block := stranded[0]
-		block.Layer = share.Essentials
-		return share.Essentials, event.Spans{block.Span}, l.Pile.LacksOf(block)
+		wanted, lacking := l.essentialsFor(need, stranded)
+		return share.Essentials, wanted, lacking
 	}
 	if len(need) == 0 || len(stranded) > 0 && len(l.History.Runs.InPage(page)) == 0 {
 		return 0, nil, 0 // it is here, or waits only for the essentials
 	}
 	return share.Rest, need, l.Pile.Lacks(need, share.Rest, stranded...)
+}
+
+// essentialsFor adds a page's stranded blocks to the positions whose essentials it needs, and says how many more symbols
+// they all take. They are sought together, since any one may be past decoding.
+func (l library) essentialsFor(need event.Spans, stranded []share.Block) (wanted event.Spans, lacking int) {
+	if len(need) > 0 {
+		lacking = l.Pile.Lacks(need, share.Essentials)
+	}
+	wanted = need
+	for _, block := range stranded {
+		block.Layer = share.Essentials
+		if !need.Covers(block.Span) {
+			wanted = wanted.Union(event.Spans{block.Span})
+			lacking = max(lacking, l.Pile.LacksOf(block))
+		}
+	}
+	return wanted, lacking
 }
