@@ -79,10 +79,7 @@ func (c *Consultant) Seek(among []*clients.Client) (best *clients.Client, wanted
 	if len(c.guide.Snapshot().Covers) == 0 {
 		lacking = c.withoutEssentials()
 	}
-	worth := 1
-	if c.looked.Fetching {
-		worth = snapshotWorth
-	}
+	worthTaking := func(pages float64) bool { return pages >= snapshotWorth || pages > 0 && !c.looked.Fetching }
 	var newest event.Position
 	for _, client := range among {
 		held := c.offers.notes.Of(client)
@@ -91,7 +88,7 @@ func (c *Consultant) Seek(among []*clients.Client) (best *clients.Client, wanted
 		}
 		offer := directory.Holding{Volumes: held.Volumes.Intersect(unlisted)}
 		var reach event.Position
-		if len(held.Snapshot) == 1 && pagesUpTo(lacking, held.Snapshot[0]) >= worth {
+		if len(held.Snapshot) == 1 && worthTaking(pagesUpTo(lacking, held.Snapshot[0])) {
 			offer.Snapshot = held.Snapshot
 			reach = held.Snapshot[0].Last()
 		}
@@ -117,15 +114,14 @@ func (c *Consultant) withoutEssentials() (pages event.Spans) {
 	return pages
 }
 
-// pagesUpTo is how many pages' worth of a set are no later than a span.
-func pagesUpTo(set event.Spans, last event.Span) int {
-	n := 0
+// pagesUpTo is how many pages' worth of a set are no later than a span. A short term is part of a page.
+func pagesUpTo(set event.Spans, last event.Span) (n float64) {
 	for _, span := range set {
 		if span.Term == last.Term {
 			span.To = min(span.To, last.To)
 		}
 		if span.Term <= last.Term && span.Valid() {
-			n += span.Len() / span.Page().Len()
+			n += float64(span.Len()) / float64(span.Page().Len())
 		}
 	}
 	return n

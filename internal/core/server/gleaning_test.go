@@ -76,3 +76,36 @@ func TestALatePhoneKeepsItsSnapshotUntilAnArchiveHasWhatWasWrittenOff(t *testing
 		t.Errorf("%d entries are archived", n)
 	}
 }
+
+func TestAWriteOffKeepsWhatASnapshotHadOfATermShorterThanAPage(t *testing.T) {
+	s := newSite(t, shortPaged, make([]phone.Config, 3)...)
+	lost := event.Span{Term: s.server.Term(), From: 1, To: 1}
+	must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "allergy", Body: []byte(`{"substance":"latex"}`)}))
+	s.syncAll()
+	s.restart()
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	const later = (directory.VolumePages + 2) * shortPage // so that the snapshot covers the first term alone
+	for range later {
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "note", Body: []byte(`{}`)}))
+		s.run(100 * time.Millisecond)
+	}
+	s.syncAll()
+	s.replace()
+	for _, p := range s.phones {
+		for _, it := range p.RunStore().Items() {
+			if it.Span.Term == lost.Term {
+				p.RunStore().Remove(it)
+			}
+		}
+	}
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	s.pass(time.Hour)
+	s.expect(server.Gaps, later)
+	check(t, s.server.WriteOffGap(event.Spans{lost}, true))
+	s.syncAll()
+	if n := allergies(must(s.server.EarlyChart(longStay, nil)())); n != 1 {
+		t.Errorf("the chart has %d allergies", n)
+	}
+}
