@@ -485,6 +485,7 @@ func (p *Pile) discard(g *gathered, h *heap) {
 	for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
 		p.dropDoubted(h, phone)
 	}
+	h.filed = nil
 	p.clearShelf(h)
 	g.heaps = slices.DeleteFunc(g.heaps, func(other *heap) bool { return other == h })
 }

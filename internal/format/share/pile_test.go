@@ -173,3 +173,19 @@ func TestAGuessIsMadeAgainIfADoubtedShareCouldNotBeRead(t *testing.T) {
 		t.Error("the block is not decoded once the share can be read")
 	}
 }
+
+func TestABlockThatDecodesIsNotTriedAgainForAFileThatCameMeanwhile(t *testing.T) {
+	p := OpenPile(memstore.New())
+	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
+	for _, h := range held[:2] {
+		p.DoubtFromFile(h.Phone, h.Share)
+	}
+	block := held[0].Share.Block
+	decode := p.Decoder(block)
+	p.DoubtFromFile(held[2].Phone, held[2].Share)
+	_, err := decode()
+	p.Decoded(block, err)
+	if full := p.Full(); err != nil || len(full) > 0 {
+		t.Errorf("decoding gave %v, and %v is still to be tried", err, full)
+	}
+}
