@@ -99,11 +99,12 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 		return nil, nil
 	}
 	if s.history.Void.Overlaps(sh.Block.Span) || !sh.Proved(phone, s.roster) {
-		if s.rebuild.salvager.ReceiveShare(phone, sh) {
-			return nil, ErrExcluded
-		}
+		// A revoked server may have made the share of a run that is validly sealed. Only decoding can tell.
 		if !s.history.Void.Overlaps(sh.Block.Span) {
 			s.rebuild.fetcher.Pile.DoubtFromFile(phone, sh)
+		}
+		if s.rebuild.salvager.ReceiveShare(phone, sh) {
+			return nil, ErrExcluded
 		}
 		return nil, ErrNotSealed
 	}
