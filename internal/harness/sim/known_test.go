@@ -23,3 +23,15 @@ func TestAPhoneWithRecordsOfATermWithNoOpeningErasesItselfAtTheClose(t *testing.
 	}
 	knownbug.Expect(t, "N280", err == nil, "%v", err)
 }
+
+func TestARetirementEndsThoughAVoidEntrysBodyIsLost(t *testing.T) {
+	t.Parallel()
+	story, err := os.ReadFile("testdata/known/leaver-with-a-void-index.txt")
+	for seed := 86010662; seed < 86010672 && err == nil; seed++ { // the seed picks which phones get the body
+		_, err = sim.Play(strings.Replace(string(story), "seed=86010662", fmt.Sprint("seed=", seed), 1), nil)
+	}
+	if err != nil && !errors.Is(err, check.ErrWaited) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "N420", err == nil, "%v", err)
+}
