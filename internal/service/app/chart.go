@@ -99,9 +99,11 @@ func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines in
 			page.States[r.ID] = event.Safe // nothing else leaves the outbox
 		}
 	}
-	for _, w := range a.outbox() {
+	outbox := a.outbox()
+	for _, w := range outbox {
 		page.States[w.Event.ID] = w.State
 	}
+	page.notePictures(*timeline, outbox)
 	return page
 }
 

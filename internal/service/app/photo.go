@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
 )
 
@@ -30,6 +31,19 @@ func photos(timeline []*clinic.Record) []Photo {
 		}
 	}
 	return all
+}
+
+// notePictures gives a photo whose record is safe the state of its picture, which may wait long for room.
+func (p Page) notePictures(timeline []*clinic.Record, outbox []phone.Pending) {
+	for _, r := range timeline {
+		if r.Kind != kindPhoto || p.States[r.ID] != event.Safe {
+			continue
+		}
+		picture := event.Entity{Type: pictureType, Key: r.Field("picture")}
+		if i := slices.IndexFunc(outbox, func(w phone.Pending) bool { return slices.Contains(w.Event.Entities, picture) }); i >= 0 {
+			p.States[r.ID] = outbox[i].State
+		}
+	}
 }
 
 // A PictureQuery names a picture.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
@@ -55,6 +56,30 @@ func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
 		author.write("P", "correction", fmt.Sprintf(`"body":{"target":"%s","reason":"another patient"}`, named))
 		if photos := ask[Chart](author, "chart", `{"key":"P"}`).Photos; len(photos) > 0 {
 			t.Errorf("a struck photo is shown: %+v", photos)
+		}
+	})
+}
+
+func TestAPhotoIsNotSavedUntilItsPictureIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 256)
+		s.budget = 60_000
+		author := s.enrol("author", "A")
+		s.enrol("second", "A")
+		s.enrol("third", "A")
+		photo := func(key string, bytes int) event.ID {
+			noise := make([]byte, bytes)
+			must(rand.Read(noise))
+			ask[string](author, "write", fmt.Sprintf(`{"type":"picture","key":%q,"kind":"picture","body":{"jpeg":%q}}`, key, base64.StdEncoding.EncodeToString(noise)))
+			return author.write("P", "photo", fmt.Sprintf(`"body":{"picture":%q}`, key))
+		}
+		fits, waits := photo("small", 100), photo("large", 60_000) // any larger would take a pooled zipper, which must stay in one bubble
+		author.use(time.Minute, onScreen)
+		if left := author.outbox(); len(left) != 1 || left[0].Event.Entities[0].Key != "large" {
+			t.Fatalf("%d writes are not safe, and only the large picture should have no room", len(left))
+		}
+		if states := ask[Chart](author, "chart", `{"key":"P","lines":10}`).States; states[fits] != event.Safe || states[waits] != event.Stamped {
+			t.Errorf("the photo that had room is %s, and the one that had none %s", states[fits], states[waits])
 		}
 	})
 }
