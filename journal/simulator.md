@@ -279,7 +279,7 @@ The first run's failures, by cause:
 | 20,100,276 | A forged share, cut down to its good symbols, still fails its proof. With four phones of six lost or damaged, the write is gone. | The checker |
 | 20,172,021, 20,200,030 | A check between two reports of one batch; a released copy that was undertaken again. | The checker |
 | 20,152,008, 20,292,378, 20,321,064 | A phone that roams 500 ms away uploads 4 KiB a round trip. | The deadline was loosened. The crawl is not mended. |
-| 20,352,480 | A retired phone lost its mark of that to damage, and took a write. A blank server that had not met it left the write out of an early chart. | Nothing |
+| 20,352,480 | A retired phone lost its mark of that to damage, and took a write. A blank server that had not met it left the write out of an early chart. | Nothing then. The mark is now in the records of its key. |
 
 For the last, I tried counting a damaged mark as a mark. It did nothing, since the record is gone once the store is opened again.
 The mark is now in the two records that hold the phone's key, so damage takes both or neither.

@@ -7,7 +7,16 @@ The chart says that it may lack anything, and the board that records are being g
 
 **Cause.** `Sought` is empty until the site has `gaps`.
 
-**Why it is not fixed.** Counting every absent position would raise `lost` on nearly every order at every rebuild, and fold every row again as each page came. It needs a doubt with no alert,
-which the app must be told of and must drop as pages come. That was too large a change for the end of a release.
+**Attempt.** I gave `Sought` while `rebuilding` too, in `report/cleared.go` and `charts/answer.go`. The test below then passed, as did those of the server, the API and the app on doses, early charts and rebuilds.
+It was not kept, for three reasons:
+
+- It hides doses that are due. Of eight patients with an order and no dose, and one absent page of other people's records, one left the due list and had `lost`. Before, all eight were due.
+  Every rebuild begins with absent pages, so this would be usual, where the bug needs a dose that no index names.
+- An app keeps a chart's `Sought` until that chart's next answer. I did not show that it asks again when the page proves to have nothing of that chart's, so the alert may outlast the rebuild.
+- `Losses` changes with each page that comes, and each change folds every row of the board again. That was not measured at full size.
+
+`KnownSince` does not serve either. It needs a time from which the chart has everything, and a chart that is not early has none, so it would blank every order. It also acts on one read of a chart, and not on the boards or the app.
+
+A fix needs a doubt with no alert, which the app is told of and drops as pages come.
 
 **Test.** `TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose`, expected to fail.
