@@ -229,10 +229,12 @@ func (o *Order) record(d *Dose) {
 	} else if !o.spent {
 		o.Withheld = d
 	}
-	if o.EveryH > 0 {
-		o.DueAt = max(o.DueAt, d.At+o.every())
-	} else {
+	switch {
+	case o.EveryH == 0:
 		o.DueAt = 0
+	case !d.Given && d.At > o.DueAt+o.every()/2 && d.record.datedAhead(): // the doses before that one are still wanted
+	default:
+		o.DueAt = max(o.DueAt, d.At+o.every())
 	}
 }
 

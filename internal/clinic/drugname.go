@@ -10,7 +10,7 @@ import (
 )
 
 // salts are words that do not tell one drug from another. Without them morphine sulfate is morphine, and no sulfa drug.
-var salts = spellings("sulfate hydrochloride hcl sodium potassium acid phosphate citrate acetate tartrate maleate " +
+var salts = spellings("sulfate hydrochloride hcl sodium na potassium acid phosphate citrate acetate tartrate maleate " +
 	"injection tablet tablets drug drugs allergy and the")
 
 // spellings gives the words of a name, each in a form that its usual spellings share: gentamycin and gentamicin,

@@ -36,6 +36,7 @@ type Order struct {
 	// UnreadEvery is an interval that was not understood, as it was written. Only the first dose is then scheduled.
 	UnreadEvery string `json:"unread_every,omitempty"`
 
+	start     int64 // when its first dose was ordered for
 	stoppedAt int64
 	ownDose   int64 // the last that was given against this order
 	spent     bool  // it was for one dose, which has been given
@@ -76,6 +77,7 @@ func (r *Record) Order() Order {
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
 		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || r.Intent() != "",
 	}
+	o.start = o.DueAt
 	if !ok {
 		o.UnreadEvery = cmp.Or(asWritten(r.get("every_h")), r.fhirSchedule())
 	}
@@ -106,7 +108,11 @@ func (r *Record) dose() Dose {
 // givenAhead is true of a dose that says it was given well after it was written and stamped. That must be a slip, and
 // it counts from its writing. A dose can be withheld beforehand.
 func (r *Record) givenAhead() bool {
-	return r.Kind == KindDose && r.At() > max(r.Written(), r.entry.Stamped*1000)+onTime.Milliseconds() && r.Given()
+	return r.Kind == KindDose && r.datedAhead() && r.Given()
+}
+
+func (r *Record) datedAhead() bool {
+	return r.At() > max(r.Written(), r.entry.Stamped*1000)+onTime.Milliseconds()
 }
 
 // Drug is the drug that an order or a dose names.

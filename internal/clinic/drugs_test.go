@@ -42,6 +42,7 @@ func TestAnAllergyWarnsByNameAndByClass(t *testing.T) {
 		{"بنسلين", "بنسلين", true},
 		{"sulfa", "morphine sulfate", false},
 		{"diclofenac sodium", "ceftriaxone sodium", false},
+		{"NA", "diclofenac Na", false},
 		{"Penicillin", "gentamicin", false},
 		{"latex", "ketamine", false},
 	} {

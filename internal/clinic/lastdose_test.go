@@ -104,6 +104,8 @@ func TestARouteIsTheSameInAnyOfItsUsualWords(t *testing.T) {
 		{"SC", "subcutaneous", true},
 		{"IV", "PO", false},
 		{"IM", "intravenous", false},
+		{"IV infusion", "IV bolus", false},
+		{"SC infusion", "SC", false},
 		{"left eye", "left ear", false},
 	} {
 		s := clinictest.New()
@@ -129,4 +131,17 @@ func TestADoseThatIsDatedInTheFutureDoesNotHoldUpItsCourse(t *testing.T) {
 	withheld := typed.Add(6 * time.Hour)
 	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, withheld.UnixMilli())
 	equal(t, "due after one that is withheld beforehand", patient(t, s, "P").Orders[0].DueAt, withheld.Add(6*time.Hour).UnixMilli())
+}
+
+func TestADoseThatIsWithheldFarAheadHoldsUpNoneBeforeIt(t *testing.T) {
+	s := clinictest.New()
+	order := s.Write(1, "P", "drug_order", `{"drug":"ampicillin","every_h":6}`)
+	withheld := s.Now.Add(12 * time.Hour)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, withheld.UnixMilli())
+	next := s.Now.Add(6 * time.Hour)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, order)
+	equal(t, "the one before it", patient(t, s, "P").Orders[0].DueAt, next.UnixMilli())
+	s.Now = next
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, order)
+	equal(t, "the one after it", patient(t, s, "P").Orders[0].DueAt, withheld.Add(6*time.Hour).UnixMilli())
 }

@@ -7,7 +7,7 @@ import (
 
 // routes has the app's word for each of its routes, by other words and SNOMED's codes.
 var routes = map[string]string{
-	"iv": "IV", "intravenous": "IV", "intravenously": "IV", "47625008": "IV",
+	"iv": "IV", "intravenous": "IV", "intravenously": "IV", "iv push": "IV", "iv bolus": "IV", "47625008": "IV",
 	"im": "IM", "intramuscular": "IM", "intramuscularly": "IM", "78421000": "IM",
 	"oral": "oral", "orally": "oral", "po": "oral", "by mouth": "oral", "per os": "oral", "26643006": "oral",
 }
@@ -23,9 +23,8 @@ func sameRoute(a, b string) bool {
 	return a == "" || b == "" || strings.EqualFold(a, b) || routeKey(a) == routeKey(b)
 }
 
-// routeKey is the same for two ways to write one route, such as "i.v.", "intravenous" and "IV push".
+// routeKey is the same for two ways to write one route, such as "i.v.", "intravenous" and "IV push". An infusion is another.
 func routeKey(written string) string {
 	plain := strings.ToLower(strings.ReplaceAll(written, ".", ""))
-	first, _, _ := strings.Cut(plain, " ")
-	return cmp.Or(routes[plain], routes[first], otherRoutes[first], plain)
+	return cmp.Or(routes[plain], otherRoutes[plain], plain)
 }

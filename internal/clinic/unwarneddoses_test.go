@@ -75,3 +75,12 @@ func TestAFHIRAllergyWarnsWhereverItNamesItsSubstance(t *testing.T) {
 		mentions(t, "its line", []string{patient(t, s, "P").Timeline[0].Describe()}, "Allergy: Penicillin")
 	}
 }
+
+func TestADoseFromPaperIsNotEarlyForALaterOrder(t *testing.T) {
+	for _, start := range []time.Duration{0, 3 * time.Hour} {
+		s := clinictest.New()
+		s.Write(1, "P", "drug_dose", `{"order":%q}`, s.Write(1, "P", "drug_order", `{"drug":"paracetamol"}`))
+		s.Write(1, "P", "drug_order", `{"drug":"paracetamol","every_h":6,"at":%d}`, s.Now.Add(start).UnixMilli())
+		equal(t, start.String(), warnings(t, s, "drug_dose", `{"drug":"paracetamol","at":%d}`, ago(s, 8*time.Hour)), "")
+	}
+}

@@ -223,10 +223,13 @@ func (c drugCheck) tooSoon(drug string, o *Order) string {
 	return given + ", " + span + " before this dose."
 }
 
-// notBegun warns of the first dose of an order that is for later.
+// notBegun warns of the first dose of an order that is for later. One from paper that names no order was not given under it.
 func (c drugCheck) notBegun(o *Order) string {
-	if o == nil || o.Due > 1 || o.DueAt <= max(c.draft.At(), c.draft.Time)+onTime.Milliseconds() {
+	if o == nil || o.Due > 1 || o.start <= max(c.draft.At(), c.draft.Time)+onTime.Milliseconds() {
 		return ""
 	}
-	return "This dose is early. The first is due at " + c.site.date(o.DueAt) + "."
+	if c.draft.doneEarlier() && c.draft.Ref("order") != o.ID {
+		return ""
+	}
+	return "This dose is early. The first is due at " + c.site.date(o.start) + "."
 }

@@ -9,6 +9,9 @@
 | N462 | The first dose of an order that begins tomorrow drew no warning. | "Early" was only weighed against earlier doses. | It is weighed against the order's start. A dose from paper, before its order was written up, still does not warn. |
 | N463 | "TT" matched neither an allergy to "TT" nor its own last dose. | Words of under three bytes were passed over. | A whole name that is among the other's words matches. |
 
+**What these broke.** A second tester found two false warnings. N462's went by when the next dose was due, which an earlier dose moves, so a dose from paper was called early; it now goes by the order's start
+(`TestADoseFromPaperIsNotEarlyForALaterOrder`). With N463's, an allergy of "NA" matched "diclofenac Na"; "Na" is now a salt.
+
 **Tests.** One each, in `clinic/unwarneddoses_test.go`. Each failed before its fix.
 
 **Cost.** More warnings, and stored charts can gain an `allergy` alert.
