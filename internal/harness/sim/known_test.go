@@ -35,3 +35,20 @@ func TestARetirementEndsThoughAVoidEntrysBodyIsLost(t *testing.T) {
 	}
 	knownbug.Expect(t, "N420", err == nil, "%v", err)
 }
+
+// These stories rest on exact timing, so one that passes does not show that its bug has gone.
+func TestDrawnSchedulesThatStillWait(t *testing.T) {
+	t.Parallel()
+	for id, name := range map[string]string{"N425": "closing-with-a-forged-last-copy", "N426": "new-phone-refuses-a-seal"} {
+		t.Run(id, func(t *testing.T) {
+			story, err := os.ReadFile("testdata/known/" + name + ".txt")
+			if err == nil {
+				_, err = sim.Play(string(story), nil)
+			}
+			if err != nil && !errors.Is(err, check.ErrWaited) {
+				t.Fatal(err)
+			}
+			knownbug.Sometimes(t, id, err == nil, "%v", err)
+		})
+	}
+}
