@@ -118,6 +118,9 @@ func (s *Server) Absent(set event.Spans) event.Spans {
 	return set.Intersect(s.history.Extent).Minus(s.ledger.Known())
 }
 
+// AnyAbsent reports whether any position of the history is absent.
+func (s *Server) AnyAbsent() bool { return len(s.Absent(s.history.Extent).Minus(s.history.Void)) > 0 }
+
 // Founded is when the site's kit was made, in Unix seconds.
 func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 

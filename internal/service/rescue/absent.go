@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"lifeboat/internal/core/server"
@@ -12,10 +13,36 @@ import (
 // their positions, as they would from the phones that have those pages.
 func (im *importer) checkAbsent(ctx context.Context, survey Survey) error {
 	var absent event.Spans
-	if err := im.site.Do(ctx, func(s *server.Server) { absent = s.Absent(survey.Positions) }); err != nil || len(absent) == 0 || survey.AsNew {
+	var mayBeAbsent bool
+	err := im.site.Do(ctx, func(s *server.Server) {
+		absent = s.Absent(survey.Positions)
+		mayBeAbsent = s.AnyAbsent() && isOfAnImportedSite(s, survey)
+	})
+	switch {
+	case err != nil || survey.AsNew || len(absent) == 0 && !mayBeAbsent:
 		return err
+	case len(absent) == 0:
+		return errors.New("nothing was imported: the export is of a site that this one has imported from before, and pages that may " +
+			"have its events have not come back. Bring back the phones that have those pages. If they are lost for good, import an " +
+			"export of this site itself with --as-new. With --as-new this file is taken too, but its old records would go last, and " +
+			"could replace later ones in charts")
 	}
 	return fmt.Errorf("nothing was imported: %d of its events are this site's own, from pages that have not come back. Charts would "+
 		"take them in their old order, but they would get new positions, and the gap would stay. Bring back the phones that have those "+
 		"pages; or, if they are lost for good, give --as-new", absent.Len())
+}
+
+// isOfAnImportedSite reports whether an export has lines of another site, some of whose records have been imported here.
+// Its positions are that site's, so they do not say which pages its events are in here.
+func isOfAnImportedSite(s *server.Server, survey Survey) bool {
+	for _, band := range survey.Wristbands {
+		for _, o := range band.Origins {
+			_, own := s.Roster().Member(o.Phone)
+			_, imported := s.Roster().FormerWards()[o.Phone]
+			if !own && !isOwnTerm(s, o.Term) && (imported || s.Has(band.First)) {
+				return true
+			}
+		}
+	}
+	return false
 }
