@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
 )
 
 func TestPhotosThatAreSafeOnAbsentPhonesStillCountAsSavedAfterARestart(t *testing.T) {
@@ -40,5 +42,32 @@ func TestPhotosThatNeverHadRoomAreLeftOutOfARehearsal(t *testing.T) {
 		s.restart()
 		s.connect(s.phones...)
 		s.run(10 * time.Second)
+	}
+}
+
+func TestSavedEntriesThatAreSentAgainAreNotLeftOutOfARehearsal(t *testing.T) {
+	write := event.Write{Entities: []event.Entity{photographedPatient}, Kind: "note", Body: []byte(`{}`)}
+	for how, send := range map[string]func(s *server.Server, key string){
+		"through the API": func(s *server.Server, key string) { must(s.Submit(key, write)) },
+		"by an import":    func(s *server.Server, key string) { must(s.Import(sequencer.KeyedEvent(key, write), 0)) },
+	} {
+		s := newSite(t, server.Config{}, phone.Config{}, phone.Config{}, phone.Config{})
+		s.write(1)
+		s.syncAll()
+		send(s.server, "old")
+		s.run(3 * time.Second)
+		s.expectAllSafe()
+
+		s.restart()
+		s.connect(s.phones[:2]...)
+		s.run(30 * time.Second)
+		for range 2 {
+			send(s.server, "old")
+			send(s.server, "new")
+			s.run(time.Second)
+			if saved, notYet := s.server.Saved(); saved.Len() != 2 || notYet != 1 {
+				t.Errorf("%s: %d entries count as saved, and %d as not yet", how, saved.Len(), notYet)
+			}
+		}
 	}
 }
