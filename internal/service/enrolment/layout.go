@@ -121,9 +121,42 @@ func (l layout) checkOneTable(r sheet.Row) error {
 		case !again:
 			began[heading] = column
 		case r.Cell(column) != "" && !strings.EqualFold(heading, l.heading.Cell(column-1)):
-			return fmt.Errorf("line %d has names in columns %d and %d, as if two tables stood side by side; put one under the other",
-				r.Line, first+1, column+1)
+			return sideBySide(r, first, column)
+		}
+	}
+	return l.checkOneWard(r)
+}
+
+// checkOneWard refuses a second name where the ward's heading comes twice, with one of those between the names.
+// A column such as "Phone" may have something else than a name, so it counts only if the row's wards differ too.
+func (l layout) checkOneWard(r sheet.Row) error {
+	ward := l.heading.Cell(l.ward)
+	again := l.ward + 2
+	for again < len(l.heading.Cells) && !sameHeading(ward, l.heading.Cell(again)) {
+		again++
+	}
+	if ward == "" || again >= len(l.heading.Cells) {
+		return nil
+	}
+	name := l.heading.Cell(l.names[0])
+	wardsDiffer := r.Cell(again) != "" && r.Cell(again) != r.Cell(l.ward)
+	for column, heading := range l.heading.Cells {
+		left, right := min(column, l.names[0]), max(column, l.names[0])
+		apart := left < l.ward && l.ward < right || left < again && again < right
+		isName := sameHeading(heading, name) || nameHeading.MatchString(heading) && nameHeading.MatchString(name) ||
+			otherHeading.MatchString(heading) && wardsDiffer
+		if apart && isName && r.Cell(column) != "" {
+			return sideBySide(r, left, right)
 		}
 	}
 	return nil
+}
+
+func sameHeading(a, b string) bool {
+	return strings.EqualFold(strings.TrimRight(a, " :.*"), strings.TrimRight(b, " :.*"))
+}
+
+func sideBySide(r sheet.Row, left, right int) error {
+	return fmt.Errorf("line %d has names in columns %d and %d, as if two tables stood side by side; put one under the other",
+		r.Line, left+1, right+1)
 }

@@ -77,3 +77,29 @@ func TestALineDoesNotMakeAPhoneOfTwoPeopleOrOfADittoMark(t *testing.T) {
 		}
 	}
 }
+
+func TestTablesSideBySideAreRefusedHoweverTheirNamesAreHeaded(t *testing.T) {
+	for _, headings := range []string{
+		"Staff,Ward,Staff,Ward", "Phone,Ward,Phone,Ward", "Name,Ward,Full name,Ward", "Name,Ward,Name:,Ward:",
+		"Employee,Ward,Employee,Ward", "Ward,Device,Ward,Device", "Staff,Ward,Name,Ward", "Name,Ward,Staff,Ward",
+	} {
+		if got := read(headings + "\nLu,A,Mo,B"); !strings.Contains(got, "side by side") {
+			t.Errorf("%s: got %s", headings, got)
+		}
+	}
+	for text, want := range map[string]string{
+		"Staff,Ward,Staff,Ward\nLu,A,,":                  "Lu@A",
+		"Staff,Ward,Phone,Department\nLu,A,555,Surgery":  "Lu@A",
+		"Phone,Ward,Phone\nred,A,555":                    "red@A",
+		"Name,Ward,Phone,Ward\nLu,A,555,A":               "Lu@A",
+		"Name,Ward,Staff,Ward\nLu,A,nurse,A":             "Lu@A",
+		"First name,Ward,Surname,Ward\nLu,A,Li,A":        "Lu Li@A",
+		"Name,Ward,Ward,Staff\nLu,A,North,nurse":         "Lu@A",
+		"Name,Ward,الاسم,القسم\nLu,A,لو,أ":               "Lu لو@A",
+		"Staff,Department,Name,Unit\nnurse,Surgery,Lu,3": "Lu@Surgery",
+	} {
+		if got := read(text); got != want {
+			t.Errorf("%q: got %s", text, got)
+		}
+	}
+}
