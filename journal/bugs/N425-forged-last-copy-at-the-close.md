@@ -1,9 +1,9 @@
-# N425. A phone with a forged last copy did not erase itself at the close
+# N425. A sound last copy was not fetched from a phone that had sent a forged one
 
 **Found by** the simulator, seed 92024425. **Open.** It came too late for an attempt.
 
-**It shows** as a phone that stays unerased. The phone forges, and reports the only copy of nine entries that are written off. The server asks for them and keeps nothing of the answer, so no archive has them and the phone is not released.
+**It shows** as nine entries that stay written off, and a phone that does not erase itself at the close. The phone keeps its copy, so nothing is lost.
 
-**Cause.** Not found. The phone should have deleted a forged copy ([N281](N281-forged-run-blocks-erasure.md)). Its roster and the server's had both been damaged, so it may be unable to check that seal, much as in [N280](N280-term-with-no-opening-at-the-close.md).
+**Cause.** The phone had a sound run and a forged one of the same positions, and answered with the forged one. The server refused it, and does not ask a connection again for what it has failed to give. The phone then found the forgery and set it aside, but still held the same positions. No later request was seen. A new connection should be asked afresh, which was not tried.
 
 **Test.** `TestDrawnSchedulesThatStillWait/N425`, which is expected to fail.

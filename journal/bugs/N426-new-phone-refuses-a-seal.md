@@ -1,9 +1,11 @@
-# N426. A phone hung up on a run of its own site, after rosters had been damaged
+# N426. Phones hang up on a run that was sealed in a term whose opening is lost
 
 **Found by** the simulator, seed 92022562. **Open.** It came too late for an attempt.
 
-**It shows** as a lost connection with no fault to blame. A phone that had been wiped and enrolled again was sent a run of an earlier term, and said that its seal was not the site's. The story stops there, so it is not known whether the phone then recovers.
+**It shows** as phones that lose their connections: 19 of them in this story, and one twice running. The story stops there, so it is not known how long that goes on.
 
-**Cause.** Not found. A piece of the roster had rotted on one phone and on the server, so the phone may have lacked that term's opening.
+**Cause.** A server sealed the short last page of one term during the next. That next term's opening then rotted on the server, and no phone had it. The server still sends the run out as a copy, and a phone cannot check its seal. Syncs and remnants ask whether both a run's term and its signer's are opened, but the making of copies asks only about the first.
+
+**What a fix needs.** To hold the run back would leave its entries unsafe for good, so the server must seal them again.
 
 **Test.** `TestDrawnSchedulesThatStillWait/N426`, which is expected to fail.
