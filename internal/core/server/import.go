@@ -121,6 +121,9 @@ func (s *Server) Absent(set event.Spans) event.Spans {
 // AnyAbsent reports whether any position of the history is absent.
 func (s *Server) AnyAbsent() bool { return len(s.Absent(s.history.Extent).Minus(s.history.Void)) > 0 }
 
+// Filing reports whether some of what is on the server's own disk is still to be read, as it is just after a start.
+func (s *Server) Filing() bool { return s.ledger.Behind() }
+
 // Founded is when the site's kit was made, in Unix seconds.
 func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -119,4 +122,20 @@ func TestImportedRecordsFromBeforeARevocationAreNotFlagged(t *testing.T) {
 	late := strings.NewReplacer(`-1",`, `-9",`, `:1",`, `:99",`).Replace(first) + "\n"
 	check(s.importOwn(late, false))
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "9", "for_review": "1"})
+}
+
+func TestAServerThatIsReadingItsOwnDiskTakesNoPageForAbsent(t *testing.T) {
+	t.Parallel()
+	const events = 400
+	s := newSite(t, 3, server.Config{PageSize: 4})
+	s.write(0, slices.Repeat([]string{line("P-1", "note", `{"text":"a"}`)}, events)...)
+	s.await(v1+"status", fields{"events": fmt.Sprint(events), "unsafe": "0"})
+	export := s.do(request{path: v1 + "export"}).Body.String()
+	s.stop()
+	check(os.RemoveAll(filepath.Join(s.cfg.Dir, "shelf"))) // so that it has every page to read again
+	s.serve()
+	if err := s.importOwn(export, false); err != nil {
+		t.Errorf("the import gave %v", err)
+	}
+	s.await(v1+"status", fields{"events": fmt.Sprint(events), "state": "whole"})
 }

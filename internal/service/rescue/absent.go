@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 )
 
@@ -13,14 +15,22 @@ import (
 // their positions, as they would from the phones that have those pages.
 func (im *importer) checkAbsent(ctx context.Context, survey Survey) error {
 	var absent event.Spans
-	var mayBeAbsent bool
-	err := im.site.Do(ctx, func(s *server.Server) {
-		absent = s.Absent(survey.Positions)
-		mayBeAbsent = s.AnyAbsent() && isOfAnImportedSite(s, survey)
-	})
+	var mayBeAbsent, filing bool
+	for began := time.Now(); ; wake.After(ctx, pollEvery) {
+		if err := im.site.Do(ctx, func(s *server.Server) {
+			absent = s.Absent(survey.Positions)
+			mayBeAbsent = s.AnyAbsent() && isOfAnImportedSite(s, survey)
+			filing = s.Filing()
+		}); err != nil || len(absent) == 0 && !mayBeAbsent {
+			return err
+		}
+		if !filing || time.Since(began) > im.patience {
+			break
+		}
+	}
 	switch {
-	case err != nil || survey.AsNew || len(absent) == 0 && !mayBeAbsent:
-		return err
+	case survey.AsNew:
+		return nil
 	case len(absent) == 0:
 		return errors.New("nothing was imported: the export is of a site that this one has imported from before, and pages that may " +
 			"have its events have not come back. Bring back the phones that have those pages. If they are lost for good, import an " +
