@@ -10,4 +10,7 @@
 
 **Tests.** `TestACopyWhoseLineTurnsVoidIsAwaitedAfterARestart`, and `TestNoCopyIsAwaitedOnARevokedServersWordAlone` for the other side.
 
+**What it broke.** An independent tester (a model) upgraded a site at which 0.5.0 had since given the copy the phone's own line, and the other device a new one. The fix then made a third line, and waited for ever for a phone that was connected.
+A void line is no longer restated if its device has been heard on the phone's own, and the phone has another. `TestAVoidCopyThatHasSinceBeenAdmittedIsNotAwaitedTwice` failed before that.
+
 **Cost.** A folder of an earlier release that had heard such a copy waits for it again, until it comes or is written off.

@@ -113,6 +113,11 @@ func (k *Clones) Restate(void roster.Clone, known *roster.Roster) *roster.Change
 	if first, listed := known.Member(phone); !listed || first.Revoked || known.LineOf(phone, l.boots) != phone {
 		return nil
 	}
+	// Under an earlier release, the device could take the phone's own line, and the other was then given a new one.
+	split := slices.ContainsFunc(known.Members(), func(m roster.Member) bool { return m.Phone == phone && m.Line != phone })
+	if own, readable := k.line(phone); !readable || split && slices.Contains(own.boots, l.lastBoot()) {
+		return nil
+	}
 	return &roster.Change{Clone: &roster.Clone{Phone: phone, Boot: l.lastBoot()}}
 }
 

@@ -61,3 +61,31 @@ func TestNoCopyIsAwaitedOnARevokedServersWordAlone(t *testing.T) {
 		t.Errorf("the roster has %+v", members)
 	}
 }
+
+func TestAVoidCopyThatHasSinceBeenAdmittedIsNotAwaitedTwice(t *testing.T) {
+	s, phones, duplicate := beforeACopysLineIsVoid(t)
+	before := s.store.List()
+	s.wake(duplicate)
+	s.putAway(duplicate)
+	// An earlier release did not restate the void line. Hiding its boots for a while has the same effect.
+	hidden := map[string][]byte{}
+	for key := range s.store.List() {
+		if _, old := before[key]; !old && strings.HasPrefix(key, "sb") {
+			hidden[key] = must(s.store.Get(key))
+			s.store.Delete(key)
+		}
+	}
+	for range 2 {
+		s.restart()
+		s.wake(phones...)
+		s.wake(duplicate)
+		s.wake(phones...)
+		s.run(10 * time.Second)
+		if st := s.server.Status(); st.State != server.Whole || len(hidden) != 1 {
+			t.Fatalf("every device is here, %d lines were hidden, and the server says %+v", len(hidden), st.Standing)
+		}
+		for key, boots := range hidden {
+			s.store.Put(key, boots)
+		}
+	}
+}
