@@ -37,7 +37,8 @@ var (
 	// leftCode is a status of one word, however it goes on: "DischargedHome", "Referred:MSF".
 	leftCode = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|absconded|sorti)[^ ]*$`)
 	// laterDeath comes after a code or another word: "D - Died", "Closed (deceased)", "X dead".
-	laterDeath = regexp.MustCompile(`(^\w |[-=.:,;/(\[)\]] *)(patient |pt )?(` + deathWords + `|expired)(\W*$| *[(\d]| - | (on|in|at|le|el) )`)
+	laterDeath = regexp.MustCompile(`(^\w |[-=.:,;/(\[)\]] *)(patient |pt )?(` + deathWords + `|expired|passed away|doa)` +
+		`(\W*$| *[(\d]| - | (on|in|at|of|from|le|el) | (yesterday|today)\b)`)
 	// codedLeft is another way of leaving, after a code: "H - Sent home".
 	codedLeft = regexp.MustCompile(`^[(\[]?([a-z]{1,3}\d{0,2}|\d{3}) *[-=.:)\]] *` +
 		`(discharged|absconded|egresad[oa]|transferred|dama|lama|(sent|went|gone) home|home\W*$|left (ama|against))\b`)
@@ -70,6 +71,10 @@ var (
 	aliveHeading = regexp.MustCompile(`^(alive|vivant|vivo)$`)
 	// statusHeading is of a column that may say anything, and so may say that.
 	statusHeading = regexp.MustCompile(`\b(status|statut|estado|etat|condition|devenir|evolution|evolucion|desenlace)\b`)
+	// otherStatus is the heading of one that is not the patient's own in the hospital.
+	otherStatus = regexp.MustCompile(`\b(care ?giver|carer|guardian|legal|tetanus|vaccin\w*|immuni[sz]ation|insurance)\b`)
+	// noDeath is what a living patient has under DOD.
+	noDeath = regexp.MustCompile(`^(not applicable|n\.a\.?|null|living|still in hospital|n/a \(alive\))$`)
 	// onlyStatus is not of a marriage or a limb, so that D may be for died or discharged.
 	onlyStatus = regexp.MustCompile(`^((patient|vital|current|final|discharge) )?status$`)
 )
@@ -95,7 +100,7 @@ func isLeftCode(cell string) bool {
 
 // mayBeCodeForLeft is for a cell of a status that does not say so plainly.
 func mayBeCodeForLeft(heading, said string) bool {
-	if notLeaving.MatchString(heading) {
+	if notLeaving.MatchString(heading) || otherStatus.MatchString(heading) {
 		return false
 	}
 	if code := codedLeft.FindStringSubmatchIndex(said); code != nil {
@@ -110,7 +115,7 @@ func mayBeCodeForLeft(heading, said string) bool {
 // mayBeDeath is for a cell under a heading of death that is not known. DOD may also be a date of discharge.
 func mayBeDeath(heading, said string) bool {
 	if plain, _ := plainHeading(heading); plain == "dod" {
-		return !isBlank(outcome, said) && !slices.Contains(inCare, said)
+		return !isBlank(outcome, said) && !slices.Contains(inCare, said) && !noDeath.MatchString(said)
 	}
 	return deathHeading.MatchString(headingWords(heading)) && slices.Contains(undecided, said)
 }

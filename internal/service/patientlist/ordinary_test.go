@@ -116,3 +116,25 @@ func TestACodeForAPatientInCareRefusesNoRow(t *testing.T) {
 	}
 	readAs(t, lists)
 }
+
+func TestAStatusIsReadAsItIsMeant(t *testing.T) {
+	for list, refused := range map[string]bool{
+		"ID,Status\n1,D - Died of wounds": true, "ID,Status\n1,D - passed away": true, "ID,Status\n1,X - DOA": true,
+		"ID,Caregiver status\n1,Aunt (deceased)": false, "ID,Tetanus status\n1,Booster (expired 2019)": false, "ID,DOD\n1,N/A (alive)": false,
+	} {
+		t.Run(list, func(t *testing.T) {
+			if got := understood(list, ""); strings.HasPrefix(got, "line 2: ") != refused {
+				t.Errorf("the list gives %q", got)
+			}
+		})
+	}
+}
+
+func TestAStatusInASentenceIsReadAsItIsMeant(t *testing.T) {
+	for list, refused := range map[string]bool{"ID,Status\n1,Not stable - died": true, "ID,Condition\n1,Crushed toes - dead": false} {
+		t.Run(list, func(t *testing.T) {
+			got := understood(list, "")
+			knownbug.Expect(t, "N530", strings.HasPrefix(got, "line 2: ") == refused, "the list gives %q", got)
+		})
+	}
+}
