@@ -127,6 +127,19 @@ func TestPaperworkBringsNobodyBack(t *testing.T) {
 			knownbug.Expect(t, "N394", !listed && !p.InCare(), "the patient is on the boards, with the alerts %v", p.Alerts)
 		})
 	}
+	t.Run("a discharge that is dated back, just after a move and an order", func(t *testing.T) {
+		s := afterQuietDays("register", moving, ordering, leaving.dated(30*time.Minute))
+		alerts := openKinds(patient(t, s, "P").Alerts)
+		knownbug.Expect(t, "N394", len(alerts) == 0, "the patient has the alerts %v", alerts)
+	})
+	t.Run("a discharge with a date alone, after that day's move", func(t *testing.T) {
+		s := afterQuietDays("register")
+		s.Now = s.Now.Add(12 * time.Hour)
+		s.Write(1, "P", "move", `{"ward":"w2","at":%d}`, ago(s, 3*time.Hour))
+		s.Write(1, "P", "discharge", `{"outcome":"home","at":%q}`, s.Now.UTC().Format(time.DateOnly))
+		alerts := openKinds(patient(t, s, "P").Alerts)
+		knownbug.Expect(t, "N394", len(alerts) == 0, "the patient has the alerts %v", alerts)
+	})
 	t.Run("a slip whose reading is struck", func(t *testing.T) {
 		s, _ := leftTwoDaysAgo()
 		reading := s.Write(2, "T", "vitals", `{"pulse":99,"at":%d}`, ago(s, 60*time.Hour))

@@ -1,6 +1,6 @@
 # K30. A long mission took the server past 1 GiB
 
-**Found by** the project's own records. **The known cause is fixed, and has a test. The full size has not been run again.**
+**Found by** the project's own records. **The known cause is fixed, and has a test. The full size has been run once, with few of its photos coming back.**
 
 It took 1.7 GB at six weeks with photos. F2 and F3 found that finished pages of photos never left memory, and bounded them by bytes.
 
@@ -15,7 +15,10 @@ It took 1.7 GB at six weeks with photos. F2 and F3 found that finished pages of 
 
 These have a twentieth of a full site's writes, and 0.5.0 does not pass 1 GiB in them either. So they show no regression, and cannot show that the full mission now fits.
 
-**Larger runs.** The full drill, with seed 7213, took 17 GB of disk by its twentieth day, so it needs about 25 GB and half as much again for its export. It was stopped, and so was one of twelve phones
+**The full size** passed with seed 7213: 42 days, 16.8 million writes, 437 phones in all, and 300 photos a day of 300 kB. It took 64 minutes on six busy cores, and 24 GB of disk. The blank server's peak was 744 MiB.
+Only 17 phones met it, and 12,000 entries were listed as missing, which is about the number of photos. So the run does not show the peak when every photo comes back.
+
+**Earlier runs.** The full drill, with seed 7213, took 17 GB of disk by its twentieth day, so it needs about 25 GB and half as much again for its export. It was stopped, and so was one of twelve phones
 with the same writes and photos a day. Their folders were run as real processes on loopback, on a busy machine. Nothing judged these runs.
 
 | Site | Started on its own disk | A blank server |

@@ -49,3 +49,7 @@ A patient who is only raised has no dose due, and the daily report counts no ret
 
 **Tests.** `TestNoReturnIsLostToTheLastStaysDischarge`, `TestAPatientWhoMayBeBackIsOnABoardUntilSomebodySaysWhich`, `TestPlainPaperworkRaisesNoReturn` and `TestAStayThatRestsOnASlipIsRaised`.
 `TestAReturnThatIsOnlyAMoveIsNotLost` and `TestPaperworkBringsNobodyBack` are expected to fail.
+
+**What the alert costs.** A further independent tester (a model) showed four ways in which a patient who has gone is now on a board with `stay`, all right before it:
+a discharge dated by its day alone after that day's move; a move and an order, and then a discharge dated half an hour back; a move and a triage from paper after a discharge with no time; and a move and an earlier stay's discharge, both typed late.
+The first two are in `TestPaperworkBringsNobodyBack`. Each narrowing that we thought of would hide a real return, and none was built. The alert stays, since a patient who is silently on no board is worse.

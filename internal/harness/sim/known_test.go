@@ -39,16 +39,33 @@ func TestARetirementEndsThoughAVoidEntrysBodyIsLost(t *testing.T) {
 // These stories rest on exact timing, so one that passes does not show that its bug has gone.
 func TestDrawnSchedulesThatStillWait(t *testing.T) {
 	t.Parallel()
-	for id, name := range map[string]string{"N425": "closing-with-a-forged-last-copy", "N426": "new-phone-refuses-a-seal"} {
-		t.Run(id, func(t *testing.T) {
-			story, err := os.ReadFile("testdata/known/" + name + ".txt")
-			if err == nil {
-				_, err = sim.Play(string(story), nil)
-			}
-			if err != nil && !errors.Is(err, check.ErrWaited) {
-				t.Fatal(err)
-			}
-			knownbug.Sometimes(t, id, err == nil, "%v", err)
-		})
+	for id, name := range map[string]string{
+		"N425": "closing-with-a-forged-last-copy", "N426": "new-phone-refuses-a-seal", "N542": "exception-outlives-its-void-event",
+		"N543": "closing-with-forged-symbols", "N544": "sync-that-does-not-finish",
+	} {
+		t.Run(id, func(t *testing.T) { playKnown(t, id, name, check.ErrWaited) })
 	}
+}
+
+func TestAChartIsNotCaughtUpWhileACopysWriteIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	playKnown(t, "N540", "copy-passes-for-a-restart", check.ErrHidden)
+}
+
+func TestAKeepAllPhoneIsRefilledAfterDamage(t *testing.T) {
+	t.Parallel()
+	playKnown(t, "N541", "keep-all-phone-with-damage", check.ErrLost)
+}
+
+// playKnown plays a story that may break one promise, and no other.
+func playKnown(t *testing.T, id, name string, broken error) {
+	t.Helper()
+	story, err := os.ReadFile("testdata/known/" + name + ".txt")
+	if err == nil {
+		_, err = sim.Play(string(story), nil)
+	}
+	if err != nil && !errors.Is(err, broken) {
+		t.Fatal(err)
+	}
+	knownbug.Sometimes(t, id, err == nil, "%v", err)
 }
