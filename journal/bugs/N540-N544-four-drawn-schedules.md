@@ -1,11 +1,10 @@
-# N540 to N544. Five drawn schedules that still fail
+# N540, and N542 to N544. Four drawn schedules that still fail
 
 **Found by** the simulator, in 50,000 fresh schedules. **Open.** Each also fails on the code from before this release's last fixes. The stories are in `sim/testdata/known`, and their tests are expected to fail.
 
 | Id | Seed | It shows |
 | --- | --- | --- |
 | N540 | 93002135 | A chart says `caught-up` while a write of a phone's copy is on its way. |
-| N541 | 93009896 | A `keep_all` phone with three damaged records still lacks one after three minutes at rest, and its syncs end with nothing sent. |
 | N542 | 93010592 | After two servers' revocations, the history has every void event, and `except` still counts one. |
 | N543 | 93017498 | After forged symbols and a closing, one phone does not erase itself. |
 | N544 | 93048589 | One phone never finishes a sync. |
@@ -14,4 +13,4 @@
 
 **Tried.** Taking a line for unheard at each new boot. The story then passed. It was not kept: every reload of an app would take the site out of `whole` until that phone's outbox is in, and there was no time to test that.
 
-**N541 to N544** have not been diagnosed, and no fix has been tried.
+**N542 to N544** have not been diagnosed, and no fix has been tried.
