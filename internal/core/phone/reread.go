@@ -19,7 +19,7 @@ const (
 type faults struct {
 	lines       []string      // the newest, for the status
 	rereadAt    time.Duration // when the unreadable runs were last tried
-	recovered   bool          // runs have become readable again, and the server has not been told
+	recovered   bool          // it may now give what it failed to, and the server has not been told
 	shareUnread bool          // a share could not be read when it was asked for
 	scrubs      int           // how many there have been in this boot, which picks what the next one checks
 }

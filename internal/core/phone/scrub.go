@@ -45,5 +45,6 @@ func (p *Phone) checkRun(it runstore.Item) {
 	}
 	if err = r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 		p.setAside(it, err)
+		p.faults.recovered = true // it may have been sent in place of a sound run of the same positions
 	}
 }

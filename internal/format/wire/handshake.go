@@ -122,7 +122,8 @@ type Report struct {
 	Free int64
 	// Synced is set if every sync that the client asked for before this report has reached its end.
 	Synced bool
-	// Recovered is set if runs that the client could not read are readable again, so that it is worth asking once more.
+	// Recovered is set if runs that the client could not read are readable again, or if it has set a bad one aside, so that it is
+	// worth asking once more.
 	Recovered bool
 	Clock     ClockReading
 	// Unreadable counts the writes of its outbox that the client had to start without.

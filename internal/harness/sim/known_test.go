@@ -40,7 +40,7 @@ func TestARetirementEndsThoughAVoidEntrysBodyIsLost(t *testing.T) {
 func TestDrawnSchedulesThatStillWait(t *testing.T) {
 	t.Parallel()
 	for id, name := range map[string]string{
-		"N425": "closing-with-a-forged-last-copy", "N426": "new-phone-refuses-a-seal", "N542": "exception-outlives-its-void-event",
+		"N426": "new-phone-refuses-a-seal", "N542": "exception-outlives-its-void-event",
 		"N543": "closing-with-forged-symbols", "N544": "sync-that-does-not-finish",
 	} {
 		t.Run(id, func(t *testing.T) { playKnown(t, id, name, check.ErrWaited) })
