@@ -18,7 +18,7 @@ type Allergy struct {
 
 // substanceFields are where an allergy may name its substance. In FHIR, any one of a concept's codings may have its name.
 var substanceFields = []string{
-	"substance", "code", "code.coding.#(display).display", "text", "note",
+	"substance", "code", "code.coding.0.display", "text", "note", "code.coding.#(display).display",
 	"reaction.0.substance", "reaction.0.substance.coding.#(display).display",
 }
 

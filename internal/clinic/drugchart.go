@@ -232,7 +232,8 @@ func (o *Order) record(d *Dose) {
 	switch {
 	case o.EveryH == 0:
 		o.DueAt = 0
-	case !d.Given && d.At > o.DueAt+o.every()/2 && d.record.datedAhead(): // the doses before that one are still wanted
+	case !d.Given && d.At > max(o.DueAt, d.record.Written()+o.every())+o.every()/2 && d.record.datedAhead():
+		// The doses before that one are still wanted.
 	default:
 		o.DueAt = max(o.DueAt, d.At+o.every())
 	}

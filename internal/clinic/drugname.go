@@ -10,7 +10,7 @@ import (
 )
 
 // salts are words that do not tell one drug from another. Without them morphine sulfate is morphine, and no sulfa drug.
-var salts = spellings("sulfate hydrochloride hcl sodium na potassium acid phosphate citrate acetate tartrate maleate " +
+var salts = spellings("sulfate hydrochloride hcl sodium potassium acid phosphate citrate acetate tartrate maleate " +
 	"injection tablet tablets drug drugs allergy and the")
 
 // spellings gives the words of a name, each in a form that its usual spellings share: gentamycin and gentamicin,
@@ -100,5 +100,6 @@ func alike(drug, other string) bool {
 
 // among reports whether a whole name is in some other words. That finds a name such as TT, whose words are too short to tell.
 func among(name, words []string) bool {
-	return len(name) > 0 && !slices.ContainsFunc(name, func(word string) bool { return !slices.Contains(words, word) })
+	notApplicable := slices.Equal(name, []string{"na"})
+	return len(name) > 0 && !notApplicable && !slices.ContainsFunc(name, func(word string) bool { return !slices.Contains(words, word) })
 }

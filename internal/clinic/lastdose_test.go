@@ -145,3 +145,22 @@ func TestADoseThatIsWithheldFarAheadHoldsUpNoneBeforeIt(t *testing.T) {
 	s.Write(1, "P", "drug_dose", `{"order":%q}`, order)
 	equal(t, "the one after it", patient(t, s, "P").Orders[0].DueAt, withheld.Add(6*time.Hour).UnixMilli())
 }
+
+func TestTheNextDoseOfAReplacedCourseCanBeWithheldBeforehand(t *testing.T) {
+	s := clinictest.New()
+	old := s.Write(1, "P", "drug_order", `{"drug":"enoxaparin","every_h":12}`)
+	next := s.Now.Add(12 * time.Hour)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, old)
+	s.Write(1, "P", "correction", `{"target":%q}`, old)
+	order := s.Write(1, "P", "drug_order", `{"drug":"enoxaparin","every_h":12}`)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, next.UnixMilli())
+	equal(t, "due", patient(t, s, "P").Orders[0].DueAt, next.Add(12*time.Hour).UnixMilli())
+}
+
+func TestADoseCountsAgainstTheInjectionOfItsSalt(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "drug_order", `{"drug":"ceftriaxone Na injection","every_h":12}`)
+	given := s.Now
+	s.Write(1, "P", "drug_dose", `{"drug":"ceftriaxone Na"}`)
+	equal(t, "the last dose", patient(t, s, "P").Orders[0].LastDose, given.UnixMilli())
+}

@@ -66,6 +66,7 @@ func TestAFirstDoseWarnsThatItsOrderHasNotBegun(t *testing.T) {
 func TestAFHIRAllergyWarnsWhereverItNamesItsSubstance(t *testing.T) {
 	for _, fields := range []string{
 		`"code":{"coding":[{"code":"7980"},{"code":"764146007","display":"Penicillin"}]}`,
+		`"code":{"coding":[{"code":"416098002"},{"display":"Drug allergy"}]},"note":"Penicillin"`,
 		`"reaction":[{"substance":{"text":"Penicillin"}}]`,
 		`"reaction":[{"substance":{"coding":[{"code":"7980"},{"display":"Penicillin"}]}}]`,
 	} {

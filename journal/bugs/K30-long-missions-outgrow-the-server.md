@@ -29,3 +29,5 @@ with the same writes and photos a day. Their folders were run as real processes 
 A straight line through those gives about 800 MiB at the full 16.8 million. In a heap profile of the first, about half of the live memory at the peak was pages being decoded, and was freed at the end.
 
 **The disk grew instead (N295).** In the second run the file cache held at 11 GB, beside a store of 1.6 GB, while photos came at about 30 a second. There were 3,501 files for 752 pages.
+
+**The test failed once,** with 81 MiB, on a busy machine. It collected only once before each reading, which leaves pooled buffers to be counted as the server's. That is the likely cause. It now collects twice, with the same limit.

@@ -10,7 +10,8 @@
 | N463 | "TT" matched neither an allergy to "TT" nor its own last dose. | Words of under three bytes were passed over. | A whole name that is among the other's words matches. |
 
 **What these broke.** A second tester found two false warnings. N462's went by when the next dose was due, which an earlier dose moves, so a dose from paper was called early; it now goes by the order's start
-(`TestADoseFromPaperIsNotEarlyForALaterOrder`). With N463's, an allergy of "NA" matched "diclofenac Na"; "Na" is now a salt.
+(`TestADoseFromPaperIsNotEarlyForALaterOrder`). With N463's, an allergy of "NA" matched "diclofenac Na"; that name now matches nothing.
+Taking "Na" for a salt came first, and parted "ceftriaxone Na injection" from its doses (`TestADoseCountsAgainstTheInjectionOfItsSalt`).
 
 **Tests.** One each, in `clinic/unwarneddoses_test.go`. Each failed before its fix.
 

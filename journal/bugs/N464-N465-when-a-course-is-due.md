@@ -10,6 +10,7 @@ The first fix also went by a route's first word. A second tester showed that a b
 The latest dose by its stated time set what is due. A dose that says it was given over 30 minutes after both its writing and its stamp now counts from its writing, and its line says "Check:".
 
 The second tester made the same slip on a withheld dose. One that is dated ahead now counts only once it is the next (`TestADoseThatIsWithheldFarAheadHoldsUpNoneBeforeIt`).
+That left a withheld dose due where the course had replaced another, as a third tester showed. One within an interval and a half of its writing always counts (`TestTheNextDoseOfAReplacedCourseCanBeWithheldBeforehand`).
 
 **Not done.** Going by `careTime` for every dose. A dose can rightly be withheld beforehand, and one that is charted a few minutes ahead is no slip.
 

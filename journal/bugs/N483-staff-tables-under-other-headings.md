@@ -11,3 +11,5 @@
 **Test.** `TestTablesSideBySideAreRefusedHoweverTheirNamesAreHeaded`, which also has lists that must read as they did.
 
 **Not covered.** Tables whose headings differ for both name and ward. They look like one table in two languages, or with a department.
+
+**Open (N484).** An independent tester (a model) showed that one table is now refused if its two wards differ only by case, and that a second table with equal wards is still dropped. No fix was tried. `TestOneTableOfStaffIsToldFromTwo` is expected to fail.

@@ -17,6 +17,7 @@ import (
 func (s *site) dropServer() int {
 	live := func() int {
 		runtime.GC()
+		runtime.GC() // what is in a sync.Pool outlives one, and would be taken for the server's
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/enrolment"
 )
 
@@ -101,5 +102,14 @@ func TestTablesSideBySideAreRefusedHoweverTheirNamesAreHeaded(t *testing.T) {
 		if got := read(text); got != want {
 			t.Errorf("%q: got %s", text, got)
 		}
+	}
+}
+
+func TestOneTableOfStaffIsToldFromTwo(t *testing.T) {
+	for text, two := range map[string]bool{"Name,Ward,Phone,Ward\nLu,ICU,0771 234567,icu": false, "Name,Ward,Staff,Ward\nLu,A,Mo,A": true} {
+		t.Run(text, func(t *testing.T) {
+			got := read(text)
+			knownbug.Expect(t, "N484", strings.Contains(got, "side by side") == two, "the list gives %s", got)
+		})
 	}
 }
