@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 )
 
 func TestANewOrderKnowsTheLastDoseOfItsDrug(t *testing.T) {
@@ -163,4 +164,22 @@ func TestADoseCountsAgainstTheInjectionOfItsSalt(t *testing.T) {
 	given := s.Now
 	s.Write(1, "P", "drug_dose", `{"drug":"ceftriaxone Na"}`)
 	equal(t, "the last dose", patient(t, s, "P").Orders[0].LastDose, given.UnixMilli())
+}
+
+func TestWithholdingTheDoseAfterNextLeavesTheNextDue(t *testing.T) {
+	s := clinictest.New()
+	given := ago(s, 5*time.Hour)
+	order := s.Write(1, "P", "drug_order", `{"drug":"ampicillin","every_h":6,"at":%d}`, given)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"at":%d}`, order, given)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, given+(12*time.Hour).Milliseconds())
+	after := time.Duration(patient(t, s, "P").Orders[0].DueAt-given) * time.Millisecond
+	knownbug.Expect(t, "N550", after == 6*time.Hour, "it is due %v after the last", after)
+}
+
+func TestARouteWithFurtherWordsIsStillThatRoute(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "drug_order", `{"drug":"morphine","route":"Intravenous route","every_h":4}`)
+	s.Write(1, "P", "drug_dose", `{"drug":"morphine","route":"IV"}`)
+	o := patient(t, s, "P").Orders[0]
+	knownbug.Expect(t, "N551", o.DueAt > s.Now.UnixMilli(), "the order is still due: %+v", o)
 }

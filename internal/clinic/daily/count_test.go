@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/harness/knownbug"
 )
 
 func must[T any](value T, err error) T {
@@ -264,4 +265,14 @@ func TestAFirstStayWithNoRegistrationIsStillListedAfterAReturn(t *testing.T) {
 	s.Write(1, "P", "register", `{"sex":"male","age":"30","ward":"2","report_items":["7"]}`)
 	same(t, whoIsCounted(t, reportOf(s, "2026-03-02").Uncounted), map[string]string{"Has records, and no registration": "P:3"})
 	same(t, whoIsCounted(t, reportOf(s, "2026-03-05").Uncounted), map[string]string{})
+}
+
+func TestAnUnregisteredPatientWhoReturnsIsListedOnce(t *testing.T) {
+	s := clinictest.New()
+	s.Now = at(2, 9, 0)
+	s.Write(1, "P", "triage", `{"category":"red"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "move", `{"ward":"2"}`)
+	listed := whoIsCounted(t, reportOf(s, "2026-03-02").Uncounted)["Has records, and no registration"]
+	knownbug.Expect(t, "N552", listed == "P:5", "it lists %q", listed)
 }

@@ -12,7 +12,7 @@ import (
 func (p *Phone) scrub() {
 	p.faults.scrubs++
 	if items := p.runStore.Items(); len(items) > 0 {
-		if it := items[p.faults.scrubs%len(items)]; p.mirror != nil || p.cfg.KeepAll || it.Parts.Has(run.Paged) || p.onDuty(it) {
+		if it := items[p.faults.scrubs%len(items)]; p.mirror != nil || it.Parts.Has(run.Paged) || p.onDuty(it) {
 			p.checkRun(it)
 		}
 	}

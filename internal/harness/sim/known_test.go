@@ -52,6 +52,11 @@ func TestAChartIsNotCaughtUpWhileACopysWriteIsOnItsWay(t *testing.T) {
 	playKnown(t, "N540", "copy-passes-for-a-restart", check.ErrHidden)
 }
 
+func TestAKeepAllPhoneIsRefilledAfterDamage(t *testing.T) {
+	t.Parallel()
+	playKnown(t, "N541", "keep-all-phone-with-damage", check.ErrLost)
+}
+
 // playKnown plays a story that may break one promise, and no other.
 func playKnown(t *testing.T, id, name string, broken error) {
 	t.Helper()

@@ -131,7 +131,9 @@ func TestAStatusIsReadAsItIsMeant(t *testing.T) {
 }
 
 func TestAStatusInASentenceIsReadAsItIsMeant(t *testing.T) {
-	for list, refused := range map[string]bool{"ID,Status\n1,Not stable - died": true, "ID,Condition\n1,Crushed toes - dead": false} {
+	for list, refused := range map[string]bool{
+		"ID,Status\n1,Not stable - died": true, "ID,Condition\n1,Crushed toes - dead": false, "ID,Status\n1,Admitted; DOA 03/01": false,
+	} {
 		t.Run(list, func(t *testing.T) {
 			got := understood(list, "")
 			knownbug.Expect(t, "N530", strings.HasPrefix(got, "line 2: ") == refused, "the list gives %q", got)
