@@ -2,9 +2,12 @@ package clinic_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/model/event"
@@ -130,14 +133,25 @@ func folding(t *testing.T, tell func(*clinictest.Story, int), n int) func() time
 	held.Read = func(entity event.Entity) ([]event.Entry, error) { return chains[entity], nil }
 	held.AlertsOfAKind = 10
 	return func() time.Duration {
-		start := time.Now()
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		start := threadTime(t)
 		p, err := held.Patient("P")
 		if err != nil {
 			t.Fatal(err)
 		}
 		held.Describe(p.Timeline)
-		return time.Since(start)
+		return threadTime(t) - start
 	}
+}
+
+// threadTime leaves out the time spent waiting for a core, which changes as other packages' tests start and end.
+func threadTime(t *testing.T) time.Duration {
+	var used unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(used.Nano())
 }
 
 // Sixteen times the input takes 256 times as long by the square. A quarter of that is allowed.
