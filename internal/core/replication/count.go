@@ -66,7 +66,6 @@ func (r *Replicator) countCopies(list *shortlist, unsafe event.Spans, safeInShar
 	safe := r.history.Ledger.Held(kept).Union(safeInShares(unsafe))
 	if len(safe) > 0 {
 		r.unsafe = r.unsafe.Minus(safe)
-		r.again = r.again.Minus(safe)
 		r.backlog = r.backlog.Minus(safe)
 	}
 	return safe

@@ -45,7 +45,6 @@ type Replicator struct {
 	naming  naming
 
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
-	again      event.Spans // those of them that may have been safe before, and were sent again from outside
 	backlog    event.Spans // those of them that came in bulk; their copies give way to everything that is more urgent
 	unmirrored event.Spans // new entries that mirrors have yet to be sent
 
@@ -82,9 +81,6 @@ func (r *Replicator) now() time.Duration { return r.clock.Now.Mono }
 // Unsafe is the writes that somebody is waiting to hear are safe.
 func (r *Replicator) Unsafe() event.Spans { return r.unsafe }
 
-// NeverSafe is those of the unsafe writes that nobody can have been told are safe.
-func (r *Replicator) NeverSafe() event.Spans { return r.unsafe.Minus(r.again) }
-
 // Backlog is the unsafe writes that came in bulk.
 func (r *Replicator) Backlog() event.Spans { return r.backlog }
 
@@ -97,7 +93,6 @@ func (r *Replicator) Unnamed() event.Spans { return r.naming.unnamed }
 // Committed takes entries that this server has just stamped and stored.
 func (r *Replicator) Committed(stamped event.Spans) {
 	r.unsafe = r.unsafe.Union(stamped)
-	r.again = r.again.Minus(stamped)
 	r.unmirrored = r.unmirrored.Union(stamped)
 	r.naming.unnamed = r.naming.unnamed.Union(stamped)
 }
@@ -106,12 +101,6 @@ func (r *Replicator) Committed(stamped event.Spans) {
 func (r *Replicator) Await(set event.Spans) {
 	r.unsafe = r.unsafe.Union(set)
 	r.Recount()
-}
-
-// AwaitOutside is Await for entries that came from no phone's outbox. Unless they are new, they may be safe on phones that are away.
-func (r *Replicator) AwaitOutside(set event.Spans) {
-	r.again = r.again.Union(set.Minus(r.unsafe))
-	r.Await(set)
 }
 
 // Reported notes that a client has said what it holds.

@@ -112,7 +112,7 @@ func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err e
 		return nil, err
 	}
 	s.keepOwn(runs)
-	s.writes.replicator.AwaitOutside(event.SpansOf(holes...))
+	s.writes.replicator.Await(event.SpansOf(holes...))
 	return unstamped, nil
 }
 
