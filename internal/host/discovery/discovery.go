@@ -1,54 +1,33 @@
-// Package discovery finds a site's servers on the local network by multicast DNS.
+// Package discovery announces and finds a site's devices on the local network, by multicast DNS (RFC 6762) and DNS
+// service discovery (RFC 6763), over IPv4.
 //
-// What it finds is only a hint: a server must still prove itself inside the link.
+// What it finds is only a hint: a device must still prove who it is once connected. An announcement outlives changes
+// to the machine's networks, such as an adapter that is unplugged and plugged in again.
 package discovery
 
 import (
 	"encoding/hex"
-	"log/slog"
 	"net"
 	"net/url"
 	"slices"
 
-	"github.com/hashicorp/mdns"
-
 	"lifeboat/internal/model/trust"
 )
 
-const service = "_lifeboat._tcp"
+// Service is a kind of device, by its DNS name.
+type Service string
 
-// quiet takes the library's complaints about other devices' packets.
-var quiet = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
+const (
+	// Servers are the site's servers, whether or not they lead.
+	Servers Service = "_lifeboat._tcp.local."
+	// Phones are the phones that accept connections from other phones.
+	Phones Service = "_lifeboat-phone._tcp.local."
+)
 
-// Announce answers queries for the site with the given addresses and port, until stop is called.
-func Announce(id trust.Server, ips []net.IP, port int) (stop func() error, err error) {
-	name := "lifeboat-" + hex.EncodeToString(id.Cert.Key[:4])
-	zone, err := mdns.NewMDNSService(name, service, "", name+".local.", port, ips, []string{"v=1", siteField(id.Site)})
-	if err != nil {
-		return nil, err
-	}
-	responder, err := mdns.NewServer(&mdns.Config{Zone: zone, Iface: interfaceOf(ips[0]), Logger: quiet})
-	if err != nil {
-		return nil, err
-	}
-	return responder.Shutdown, nil
-}
+// group is where multicast DNS is sent.
+var group = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
 
-// interfaceOf is the interface that has an address, or else nil. Left to choose, the system takes that of the
-// default route, which may be another, and on a network with no gateway it joins no IPv4 group at all.
-func interfaceOf(ip net.IP) *net.Interface {
-	all, _ := net.Interfaces()
-	for _, candidate := range all {
-		addresses, _ := candidate.Addrs()
-		for _, address := range addresses {
-			if network, ok := address.(*net.IPNet); ok && network.IP.Equal(ip) {
-				return &candidate
-			}
-		}
-	}
-	return nil
-}
-
+// siteField is the TXT field that tells one site's devices from another's.
 func siteField(site trust.Key) string { return "site=" + hex.EncodeToString(site[:8]) }
 
 // OnNetwork reports whether any of the URLs names something other than this machine's loopback.

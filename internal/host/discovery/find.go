@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -15,14 +16,26 @@ import (
 
 const (
 	listenFor  = 400 * time.Millisecond
-	maxAnswers = 16
+	maxServers = 16
 )
 
-var group = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
+// Found is a device that has answered.
+type Found struct {
+	Address string   // host:port
+	Text    []string // its TXT fields
+}
 
-// Find asks once on every network, and returns the URLs of the site's servers that answer. The announcing library's own
-// client asks only along the default route, which at a site may lead to a satellite link, or not exist.
+// Find returns the URLs of the site's servers that answer one query.
 func Find(ctx context.Context, site trust.Key) (urls []string) {
+	for _, server := range Browse(ctx, Servers, site, maxServers) {
+		urls = append(urls, "https://"+server.Address)
+	}
+	return urls
+}
+
+// Browse asks once on every network, and returns the first limit of the site's devices that offer a service. The default
+// route alone would not do: at a site it may lead to a satellite link, or not exist.
+func Browse(ctx context.Context, service Service, site trust.Key, limit int) (all []Found) {
 	conn, err := net.ListenPacket("udp4", ":0")
 	if err != nil {
 		return nil
@@ -31,50 +44,53 @@ func Find(ctx context.Context, site trust.Key) (urls []string) {
 	ctx, cancel := context.WithTimeout(ctx, listenFor)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	askEverywhere(ipv4.NewPacketConn(conn))
-	packet := make([]byte, dns.MaxMsgSize)
-	for len(urls) < maxAnswers {
+	askEverywhere(ipv4.NewPacketConn(conn), service)
+	packet := make([]byte, maxPacket)
+	for len(all) < limit {
 		n, _, err := conn.ReadFrom(packet)
 		if err != nil {
 			break
 		}
-		if url, ok := urlIn(packet[:n], site); ok && !slices.Contains(urls, url) {
-			urls = append(urls, url)
+		found, ok := readAnswer(packet[:n], service, site)
+		if ok && !slices.ContainsFunc(all, func(earlier Found) bool { return earlier.Address == found.Address }) {
+			all = append(all, found)
 		}
 	}
-	return urls
+	return all
 }
 
 // askEverywhere sends a one-shot query, which is answered to the port that it came from.
-func askEverywhere(conn *ipv4.PacketConn) {
-	query := dns.Msg{Question: []dns.Question{{Name: service + ".local.", Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}
+func askEverywhere(conn *ipv4.PacketConn, service Service) {
+	query := dns.Msg{Question: []dns.Question{{Name: string(service), Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}
 	packet, _ := query.Pack() // its one name is a constant
 	networks, _ := net.Interfaces()
 	for _, network := range networks {
 		const usable = net.FlagUp | net.FlagMulticast
 		if network.Flags&usable == usable && conn.SetMulticastInterface(&network) == nil {
-			_, _ = conn.WriteTo(packet, nil, group) // a network that fails has no server within reach
+			_, _ = conn.WriteTo(packet, nil, group) // a network that fails has nobody within reach
 		}
 	}
 }
 
-// urlIn reads an answer, if it is from one of the site's servers.
-func urlIn(packet []byte, site trust.Key) (url string, ok bool) {
+// readAnswer reads a packet, if it is an answer from one of the site's devices about the service.
+func readAnswer(packet []byte, service Service, site trust.Key) (found Found, ok bool) {
 	var answer dns.Msg
 	if answer.Unpack(packet) != nil {
-		return "", false
+		return found, false
 	}
 	var host, port string
-	var ours bool
 	for _, record := range slices.Concat(answer.Answer, answer.Extra) {
 		switch record := record.(type) {
 		case *dns.A:
 			host = record.A.String()
 		case *dns.SRV:
-			port = strconv.Itoa(int(record.Port))
+			if strings.HasSuffix(record.Hdr.Name, "."+string(service)) {
+				port = strconv.Itoa(int(record.Port))
+			}
 		case *dns.TXT:
-			ours = ours || slices.Contains(record.Txt, siteField(site))
+			found.Text = append(found.Text, record.Txt...)
 		}
 	}
-	return "https://" + net.JoinHostPort(host, port), ours && host != "" && port != ""
+	found.Address = net.JoinHostPort(host, port)
+	return found, host != "" && port != "" && slices.Contains(found.Text, siteField(site))
 }

@@ -99,9 +99,7 @@ func (h *Host) useAddress(ip net.IP) {
 		h.web.unannounce, _ = discovery.AnnounceLocally(h.Identity().Site, urls[0]) // without it, a standby needs --peer
 		return
 	}
-	stop, err := discovery.Announce(h.Identity(), []net.IP{ip}, h.web.listening.Port)
-	if err != nil {
-		h.cfg.Log.Warn("cannot announce the server by mDNS; phones need its address", "error", err)
-	}
-	h.web.unannounce = stop
+	id := h.Identity()
+	server := discovery.Instance{Service: discovery.Servers, Site: id.Site, Key: id.Cert.Key, IP: ip, Port: h.web.listening.Port}
+	h.web.unannounce = discovery.Announce(server, h.cfg.Log)
 }
