@@ -37,6 +37,7 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 	d.say("judging server %s", last.Name)
 	report := &Report{Name: d.Scenario.Name, Seed: d.Scenario.Seed, EndedS: math.Round(d.stage.Clock.T()), Rebuilds: []Rebuild{}}
 	servers := d.measure(report, director.routine)
+	d.measureOutage(report, director.outage)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.judge(groupCtx, last, report) })
 	group.Go(func() error { return d.setFloors(groupCtx, servers, report.Rebuilds) })
@@ -53,7 +54,7 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 }
 
 // measure fills in the report's figures, and returns the server of each rebuild.
-func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
+func (d *drill) measure(report *Report, day *window) (servers []*stage.Server) {
 	waits := d.site.Book.SafeWaits(day.from, day.to)
 	report.SafeP99Ms = waits.P99Ms()
 	report.SafeSamples = len(waits)
@@ -76,6 +77,17 @@ func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
 		report.Rebuilds = append(report.Rebuilds, result)
 	}
 	return servers
+}
+
+// measureOutage fills in the figures of copying between phones, if an outage was measured.
+func (d *drill) measureOutage(report *Report, outage *window) {
+	if outage == nil {
+		return
+	}
+	waits := d.site.Book.CopiedWaits(outage.from, outage.to, d.stage.Clock.T())
+	report.CopiedP99Ms = new(waits.P99Ms())
+	report.CopiedSamples = len(waits)
+	report.OutageAirShare = new(math.Round(outage.airShare*1000) / 1000)
 }
 
 func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) error {

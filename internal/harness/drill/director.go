@@ -28,16 +28,17 @@ type director struct {
 	tended       float64
 	staggerUntil float64 // until when the drill, and not their own timers, starts the phones' syncs
 	pace
-	routine routine
+	routine *window // the ordinary day, just before the first fault
+	outage  *window // nil if no outage is long enough to be measured
 	said    time.Time
 }
 
 func newDirector(s *stage.Stage, everyLine bool) *director {
 	d := &director{Stage: s, everyLine: everyLine, realUntil: math.Inf(-1), pace: newPace()}
-	fault := firstFault(s.Scenario)
-	lead := s.Scenario.LeadInS
-	d.agenda.add(cue{at: fault - lead, do: func() error { return d.routine.begin(s) }})
-	d.agenda.add(cue{at: fault, lead: lead, do: func() error { return d.routine.end(s) }})
+	d.routine = d.agenda.measure(s, firstFault(s.Scenario), s.Scenario.LeadInS)
+	if end, ok := outageWindowEnd(s.Scenario); ok {
+		d.outage = d.agenda.measure(s, end, s.Scenario.OutageRealS)
+	}
 	_, steps := splitTimeline(s.Scenario)
 	for _, step := range steps {
 		if step.AtS <= s.Scenario.RunS {

@@ -70,28 +70,3 @@ func (d *director) rest(ctx context.Context) error {
 	d.Note("the site did not come to rest: %s", d.Unrest())
 	return d.Crashed()
 }
-
-// routine measures the ordinary day: the stretch of real time before the first fault.
-type routine struct {
-	from, to float64
-	airtimes []time.Duration
-	airShare float64
-	airBytes int64
-}
-
-func (r *routine) begin(s *stage.Stage) error {
-	r.from = s.Clock.T()
-	for _, c := range s.Channels {
-		r.airtimes = append(r.airtimes, c.Counters().Airtime)
-	}
-	return nil
-}
-
-func (r *routine) end(s *stage.Stage) error {
-	r.to = s.Clock.T()
-	r.airBytes = s.Site.AirBytes + s.Traffic().Bytes()
-	for i, c := range s.Channels {
-		r.airShare = max(r.airShare, (c.Counters().Airtime-r.airtimes[i]).Seconds()/max(1, r.to-r.from))
-	}
-	return nil
-}

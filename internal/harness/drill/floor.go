@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// window is how far back xz -6 looks.
-	window = 8 << 20
+	// xzWindow is how far back xz -6 looks.
+	xzWindow = 8 << 20
 	// exactUpTo is the most text that is compressed whole unless the user asks: xz takes a minute for each 100 MB.
-	exactUpTo = 3 * window
+	exactUpTo = 3 * xzWindow
 	// sampleWithin bounds how far into the lines the sample starts, since all before it must be generated.
 	sampleWithin = 100 << 20
 )
@@ -61,16 +61,16 @@ func referenceSize(ctx context.Context, lines workload.Source, bytes int64, esti
 		return workload.ReferenceSize(ctx, lines, cache)
 	}
 	var sizes [2]int64
-	from := min(sampleWithin, bytes/2-window)
+	from := min(sampleWithin, bytes/2-xzWindow)
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range sizes {
 		group.Go(func() (err error) {
-			sizes[i], err = workload.ReferenceSize(ctx, slice(lines, from, from+int64(i+1)*window), cache)
+			sizes[i], err = workload.ReferenceSize(ctx, slice(lines, from, from+int64(i+1)*xzWindow), cache)
 			return err
 		})
 	}
 	err := group.Wait()
-	return sizes[0] + (sizes[1]-sizes[0])*(bytes-window)/window, err
+	return sizes[0] + (sizes[1]-sizes[0])*(bytes-xzWindow)/xzWindow, err
 }
 
 // slice is the lines that start from one byte of the text up to another.

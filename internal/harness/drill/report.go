@@ -34,6 +34,11 @@ type Report struct {
 	ChartReadP99Ms  float64 `json:"chart_read_p99_ms,omitempty"`
 	ChartReads      int     `json:"chart_reads,omitempty"`
 
+	// Copying between phones, in the stretch of the outage that was played in real time. They are nil if there was none.
+	CopiedP99Ms    *float64 `json:"copied_p99_ms"`
+	CopiedSamples  int      `json:"copied_samples"`
+	OutageAirShare *float64 `json:"outage_air_share"`
+
 	UnwrittenLines int      `json:"unwritten_lines"`
 	EndedS         float64  `json:"ended_s"`
 	TookS          float64  `json:"took_s"`
@@ -51,6 +56,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "Drill %q, seed %d\n", r.Name, r.Seed)
 	line("write to safe", "%.0f ms at p99, of %d writes", r.SafeP99Ms, r.SafeSamples)
 	line("routine traffic", "%.1f MB, and %.0f%% of the airtime just before the first fault", megabytes(r.RoutineAirBytes), 100*r.RoutineAirShare)
+	if r.CopiedP99Ms != nil {
+		line("with no server", "copied in %.0f ms at p99, of %d writes, on %.0f%% of the airtime", *r.CopiedP99Ms, r.CopiedSamples, 100**r.OutageAirShare)
+	}
 	line("fullest phone", "%.1f MB", r.PhonePeakMB)
 	if r.PhonesNeeded > 0 {
 		line("enough phones", "any %d of %d, or %d for the essentials; tried on %d draws", r.PhonesNeeded, r.PhonesCounted, r.PhonesNeededForEssentials, r.PhoneDraws)
@@ -94,8 +102,8 @@ func (r *Report) String() string {
 
 // Summary is the verdict, on one line.
 func (r *Report) Summary() string {
-	counts := fmt.Sprintf("%d written, %d recovered, %d listed as missing, %d phones unheard; the server says %q",
-		r.Written, r.Recovered, r.MissingListed, r.Unheard, r.State)
+	counts := fmt.Sprintf("%d written, %d recovered, %d lost for good, %d listed as missing, %d phones unheard; the server says %q",
+		r.Written, r.Recovered, r.LostForGood, r.MissingListed, r.Unheard, r.State)
 	if r.OK() {
 		return "PASS: every promise held. " + counts
 	}

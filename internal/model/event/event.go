@@ -116,6 +116,7 @@ type State string
 // The states of a write, in order. Only Safe is ever called saved.
 const (
 	Local   State = "local"
+	Copied  State = "copied" // other phones hold it, and no server has stamped it; a write may pass over this state
 	Stamped State = "stamped"
 	Safe    State = "safe"
 	Refused State = "refused"

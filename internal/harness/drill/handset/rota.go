@@ -38,7 +38,7 @@ func (r Rota) Awake(t float64) (awake, toSync bool) {
 		return false, false
 	case presence == scenario.Dozing:
 		awake = sync.Background && into(t, dozeEvery, r.wake) < WakeS
-	case into(t, screenCycle, r.screen) < screenCycle*sync.ScreenOnShare:
+	case r.scenario.Phones.Powered.Has(r.phone), into(t, screenCycle, r.screen) < screenCycle*sync.ScreenOnShare:
 		return true, false
 	default:
 		awake = sync.Background && into(t, sync.PeriodS, r.wake) < WakeS

@@ -26,7 +26,7 @@ import (
 )
 
 // siteVersion changes with the layout of a site's folder, so that no build borrows a site that it cannot read.
-const siteVersion = 4
+const siteVersion = 5
 
 // Address is the host and port of a site's nth server address. Only the emulated radio answers there.
 func Address(n int) string { return fmt.Sprintf("127.77.%d.%d:7443", n/250, 1+n%250) }
@@ -116,8 +116,8 @@ func (p Plan) key() string {
 		}
 	}
 	past := []any{
-		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones, s.Retention,
-		s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize, s.Photos,
+		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones.Count, s.Phones.Wards,
+		s.Phones.Powered, s.Retention, s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize, s.Photos,
 	}
 	for _, step := range p.Steps {
 		past = append(past, step)

@@ -97,6 +97,21 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a checkpoint miscounts", "false", func(s *site) { s.claimCheckpoint("matches", 11, 12) }},
 		{"an absent entry is counted against no chart", "false", func(s *site) { s.absentEntry(5, 0) }},
 		{"an absent entry is counted twice", "false", func(s *site) { s.absentEntry(5, 2) }},
+		{"a carried write is not taken", "lost", func(s *site) { s.copied(3, 0, 1); s.destroyLast() }},
+		{"a copied write is nowhere after two losses", "lost", func(s *site) { s.copied(3, 2); s.destroyLast(); s.destroyLast() }},
+		{"copied, on two phones", "false", func(s *site) { s.copied(3, 2); s.away(2, 3) }},
+		{"copied, on a phone and its clone", "false", func(s *site) {
+			s.copied(3, 1, 2)
+			s.away(1, 2, 3)
+			s.Disks[1].Enrolment = s.Disks[2].Enrolment
+		}},
+		{"whole before a carried write is in", "false", func(s *site) {
+			e := s.copied(3, 0, 1)
+			s.destroyLast()
+			s.Carried(0, s.Disks[0].Carried)
+			s.Claimed(s.Mark(), Status{State: whole, Events: 12})
+			s.stamp(e, at(second, 1))
+		}},
 		{"safe, on two phones", "false", func(s *site) { s.Disks[0].Bodies, s.Disks[1].Bodies = nil, nil }},
 	}
 	for _, c := range cases {
@@ -129,7 +144,8 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.Disks[2].Outbox, s.Disks[2].Reachable = []event.ID{s.write(2).ID}, false
 			s.Silent, s.Status = []int{2}, Status{State: caughtUp, Unheard: []string{"phone-2"}}
 		},
-		"a silent phone is written off": func(s *site) { s.Silent, s.WrittenOff = []int{2}, []int{2} },
+		"a copied write waits on three absent phones": func(s *site) { s.copied(3, 1, 2); s.away(1, 2, 3) },
+		"a silent phone is written off":               func(s *site) { s.Silent, s.WrittenOff = []int{2}, []int{2} },
 		"a second stamp goes back to the first": func(s *site) {
 			e := s.write(0)
 			s.Told(e.ID, event.Stamped, at(second, 1))
@@ -150,6 +166,18 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 				t.Errorf("verdict: %+v", v)
 			}
 		})
+	}
+}
+
+func TestLostForGoodExcusesNothing(t *testing.T) {
+	s := newSite(12)
+	s.write(3)
+	s.write(3)
+	s.copied(3, 1, 2)
+	s.away(1, 2)
+	s.destroyLast()
+	if v := s.verdict(t); !v.OK() || v.LostForGood != 2 {
+		t.Errorf("want the two local writes lost for good, and not the one that absent phones carry: %+v", v)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // A Record is what happened in a drill, as seen from the phones. It is safe for concurrent use.
 type Record struct {
 	mu     sync.Mutex
-	closed bool // no more writes are taken to be safe
+	closed bool // no more writes are taken to be copied or safe
 	facts
 }
 
@@ -30,8 +30,8 @@ type facts struct {
 	Entities map[event.Entity]int32
 	Named    []int32 // each write's entities in turn
 	Phones   []phone
-	Losses   int32 // phones lost or squeezed so far
-	Receipts Mark
+	Losses   int32        // phones lost or squeezed so far
+	Moments  Mark         // the latest so far
 	Wholes   map[Mark]int // the fewest events that a server started at this mark has called whole
 	Noted    Verdict      // faults that showed as they happened
 }
@@ -39,13 +39,14 @@ type facts struct {
 type number int32
 
 type write struct {
-	Digest        uint64
-	Position, Saw event.Position // the last that it was told; the highest that its author held when writing
-	Line, Phone   int32
-	Life, Losses  int32 // the phone's life, and the site's losses, at the time
-	NamedTo       int32 // the end of its entities in Named
-	Receipt       Mark  // when it was first told a position
-	Local, Safe   bool
+	Digest              uint64
+	Position, Saw       event.Position // the last that it was told; the highest that its author held when writing
+	Line, Phone         int32
+	Life, Losses        int32 // the phone's life, and the site's losses, at the time
+	NamedTo             int32 // the end of its entities in Named
+	Receipt             Mark  // when it was first told a position
+	Carrier             carrier
+	Local, Copied, Safe bool
 }
 
 type phone struct {
@@ -53,7 +54,7 @@ type phone struct {
 	Saw  event.Position
 }
 
-const recordVersion = 1
+const recordVersion = 2
 
 // NewRecord starts the record of a site with this many phones.
 func NewRecord(phones int) *Record {
@@ -100,14 +101,15 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 	}
 	w := &r.Writes[n]
 	w.Local = true
+	w.Copied = w.Copied || state == event.Copied && !r.closed
 	w.Safe = w.Safe || state == event.Safe && !r.closed
 	if p.Seq == 0 {
 		return
 	}
 	w.Position = p
 	if w.Receipt == 0 {
-		r.Receipts++
-		w.Receipt = r.Receipts
+		r.Moments++
+		w.Receipt = r.Moments
 	}
 	r.stamp(p, n)
 	if r.intact(w) { // otherwise it was told on a restored disk, or on a clone
@@ -115,7 +117,7 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 	}
 }
 
-// Close is called once the disks have been read for the ending. A write that is called safe after that is judged as
+// Close is called once the disks have been read for the ending. A write that is called copied or safe after that is judged as
 // one that is not, since its copies may have come too late to be seen.
 func (r *Record) Close() {
 	r.mu.Lock()

@@ -42,7 +42,7 @@ func newSite(n int) *site {
 		s.history = append(s.history, e)
 	}
 	for phone := range phones {
-		s.Disks = append(s.Disks, Disk{Phone: phone, Reachable: true, Holding: pool.Holding{Bodies: event.Spans{span(first, 1, n)}}})
+		s.Disks = append(s.Disks, Disk{Phone: phone, Reachable: true, Holding: pool.Holding{Enrolment: event.PhoneID(100 + phone), Bodies: event.Spans{span(first, 1, n)}}})
 	}
 	s.Custody, s.Status.State = true, whole
 	return s
@@ -60,6 +60,32 @@ func (s *site) write(phone int) event.Entry {
 	s.Wrote(s.lines, phone, e.ID, event.Write{Entities: e.Entities, Kind: e.Kind, Body: e.Body})
 	s.Told(e.ID, event.Local, event.Position{})
 	return e
+}
+
+// copied has a phone make a write that it keeps, that some others carry, and that it is told is copied.
+func (s *site) copied(author int, holders ...int) event.Entry {
+	e := s.write(author)
+	s.Disks[author].Outbox = append(s.Disks[author].Outbox, e.ID)
+	for _, n := range holders {
+		s.Disks[n].Carried = append(s.Disks[n].Carried, pool.Range{First: e.ID, Last: e.ID.Counter})
+	}
+	s.Told(e.ID, event.Copied, event.Position{})
+	return e
+}
+
+// destroyLast loses the phone with the highest number that is left.
+func (s *site) destroyLast() {
+	s.Disks = s.Disks[:len(s.Disks)-1]
+	s.Lost(len(s.Disks))
+}
+
+// away keeps some phones from the last server, which says so.
+func (s *site) away(phones ...int) {
+	s.Silent, s.Status.State = phones, caughtUp
+	for _, n := range phones {
+		s.Disks[n].Reachable = false
+		s.Status.Unheard = append(s.Status.Unheard, scenario.PhoneName(n))
+	}
 }
 
 func (s *site) stamp(e event.Entry, p event.Position) {

@@ -14,14 +14,14 @@ const (
 	whole      = "whole"
 )
 
-// A Mark is a moment in a drill: the number of writes that had been told a position.
+// A Mark is a moment in a drill. Marks only put things in order: a later moment has a higher one.
 type Mark int32
 
 // Mark is the present moment.
 func (r *Record) Mark() Mark {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.Receipts
+	return r.Moments
 }
 
 // Claimed records a status that was given during the run, by a server that started at since. It catches a server
@@ -61,17 +61,18 @@ func (t *trial) checkStanding() {
 		}
 	}
 	for since, events := range t.Wholes {
-		if due := t.stampedBefore(since); events < due {
+		if due := t.knownBefore(since); events < due {
 			t.fault(&t.FalseClaims, "a server said whole with %d events, when %d from before its start were still to be had", events, due)
 		}
 	}
 }
 
-// stampedBefore counts the recovered writes that a full roll call at that moment would have brought to light.
-func (t *trial) stampedBefore(mark Mark) (count int) {
+// knownBefore counts the recovered writes that a full roll call at that moment would have brought to light.
+func (t *trial) knownBefore(mark Mark) (count int) {
 	for n := number(1); int(n) < len(t.Writes); n++ {
 		w := &t.Writes[n]
-		if w.Receipt != 0 && w.Receipt <= mark && t.recovered(n) && t.intact(w) && !slices.Contains(t.WrittenOff, int(w.Phone)) {
+		stamped := w.Receipt != 0 && w.Receipt <= mark && t.intact(w) && !slices.Contains(t.WrittenOff, int(w.Phone))
+		if t.recovered(n) && (stamped || t.carriedAt(w, mark)) {
 			count++
 		}
 	}

@@ -9,8 +9,11 @@ const findingsEach = 8
 type Verdict struct {
 	Broken
 
-	Written       int `json:"written"` // and told local
-	Recovered     int `json:"recovered"`
+	Written   int `json:"written"` // and told local
+	Recovered int `json:"recovered"`
+	// LostForGood is the writes that were told local, and are neither in the export nor on any living phone.
+	// It counts them whether or not a promise covered them.
+	LostForGood   int `json:"lost_for_good"`
 	MissingListed int `json:"missing_listed"`
 	// MissingUncounted is those of them that the list counts against no chart.
 	MissingUncounted int `json:"missing_uncounted"`

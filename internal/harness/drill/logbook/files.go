@@ -48,6 +48,7 @@ type historyLine struct {
 	Phone    int            `json:"phone"`
 	T        float64        `json:"t"`
 	Local    moment         `json:"local,omitzero"`
+	Copied   moment         `json:"copied,omitzero"`
 	Stamped  moment         `json:"stamped,omitzero"`
 	Safe     moment         `json:"safe,omitzero"`
 	Position event.Position `json:"position,omitzero"`
@@ -78,7 +79,7 @@ func (b *Book) WriteHistory(out io.Writer) error {
 		w := p.boot.Writes[p.i]
 		if err := encoder.Encode(historyLine{
 			Line: w.Line, ID: p.boot.ID(int(p.i)), Phone: p.boot.Phone, T: w.Due,
-			Local: momentOf(w.Local), Stamped: momentOf(w.Stamped), Safe: momentOf(w.Safe), Position: w.Position,
+			Local: momentOf(w.Local), Copied: momentOf(w.Copied), Stamped: momentOf(w.Stamped), Safe: momentOf(w.Safe), Position: w.Position,
 		}); err != nil {
 			return err
 		}

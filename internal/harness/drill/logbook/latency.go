@@ -79,3 +79,33 @@ func (b *Book) AllWaits(from, to, end float64) (stamped, safe Waits) {
 	})
 	return stamped, safe
 }
+
+// Asleep notes that a line is being written on a phone which a fault, or its shift, keeps from waking.
+func (b *Book) Asleep(line int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.asleep[int32(line)] = true
+}
+
+// Destroyed notes that a phone's disk is gone at time t, so that its writes wait no longer.
+func (b *Book) Destroyed(phone int, t float64) {
+	b.Judge.Lost(phone)
+	b.Each(func(boot *Boot) {
+		if boot.Phone == phone {
+			boot.Ended = min(boot.Ended, t)
+		}
+	})
+}
+
+// CopiedWaits times, from due to copied, every write on an awake phone that was due from one time to another.
+// One that was never copied waited until it was safe, until its phone was destroyed, or else until end.
+func (b *Book) CopiedWaits(from, to, end float64) (waits Waits) {
+	b.Each(func(boot *Boot) {
+		for _, w := range boot.Writes {
+			if from <= w.Due && w.Due < to && !b.asleep[w.Line] {
+				waits = append(waits, min(w.Copied, w.Safe, boot.Ended, end)-w.Due)
+			}
+		}
+	})
+	return waits
+}

@@ -29,7 +29,7 @@ type Write struct {
 	Timed     bool // it was made in real time, on an awake phone that is not slow
 	Position  event.Position
 
-	Due, Local, Stamped, Safe float64
+	Due, Local, Copied, Stamped, Safe float64
 }
 
 // A Boot is the writes of one start of one phone.
@@ -37,6 +37,7 @@ type Boot struct {
 	Phone  int
 	First  event.ID
 	Writes []Write // by counter
+	Ended  float64 // when its phone was destroyed, or Never
 }
 
 // ID is the identity of the boot's write i.
@@ -76,13 +77,14 @@ type Book struct {
 	contents
 	patients map[event.Entity]int32 // the place of each in Patients, from 1
 	cutOff   map[int32]bool         // the lines that were written on a phone which could not reach the servers
+	asleep   map[int32]bool         // the lines that were written on a phone which was asleep or off the site
 }
 
 // New makes an empty book.
 func New(phones int) *Book {
 	return &Book{
 		Judge: judge.NewRecord(phones), contents: contents{Boots: map[uint64]*Boot{}},
-		patients: map[event.Entity]int32{}, cutOff: map[int32]bool{},
+		patients: map[event.Entity]int32{}, cutOff: map[int32]bool{}, asleep: map[int32]bool{},
 	}
 }
 
@@ -98,14 +100,14 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 		return
 	}
 	if b.Boots[id.Boot] == nil {
-		b.Boots[id.Boot] = &Boot{Phone: e.Phone, First: id}
+		b.Boots[id.Boot] = &Boot{Phone: e.Phone, First: id, Ended: Never}
 	}
 	boot := b.Boots[id.Boot]
 	boot.Writes = append(boot.Writes, Write{
 		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed,
 		Patient: b.patientOf(e), Essential: slices.Contains(clinic.EssentialKinds, e.Write.Kind),
 		Large: len(e.Write.Body) >= largeBody && !slices.Contains(clinic.EssentialKinds, e.Write.Kind),
-		Due:   e.T, Local: Never, Stamped: Never, Safe: Never,
+		Due:   e.T, Local: Never, Copied: Never, Stamped: Never, Safe: Never,
 	})
 	b.Written++
 	b.sample(Sample{ID: id, Entity: e.Write.Entities[0]})
@@ -176,6 +178,9 @@ func (w *Write) reach(n phone.Notice, t float64) {
 		w.Stamped = min(w.Stamped, t)
 		fallthrough
 	case event.Local:
+		w.Local = min(w.Local, t)
+	case event.Copied:
+		w.Copied = min(w.Copied, t)
 		w.Local = min(w.Local, t)
 	case event.Refused:
 		w.SetAside = true

@@ -18,6 +18,7 @@ type Holding struct {
 	Essential event.Spans // entries whose bodies it has, if they are of an essential kind
 	Bodies    event.Spans // entries whose bodies it has, in runs or in its outbox
 	Outbox    []event.ID  // its own writes that are not yet safe
+	Carried   []Range     // other phones' writes that it holds until a server releases them
 
 	// Shares is the symbols that it has, in order. They were made for Enrolment. A clone has the same ones over again.
 	Shares    []share.Item

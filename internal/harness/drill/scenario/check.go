@@ -14,6 +14,8 @@ const (
 	maxLoss    = 0.99
 	maxMbitS   = 1e9
 	minMbitS   = 0.001
+	// A shorter stretch of an outage has too few writes for a percentile.
+	leastOutageRealS = 20
 )
 
 // A checker collects every fault of a scenario, each with the place that it is in.
@@ -57,6 +59,9 @@ func (s *Scenario) check() error {
 func (s *Scenario) checkNumbers(c *checker) {
 	c.between("run_s", s.RunS, 0, maxSeconds)
 	c.between("lead_in_s", s.LeadInS, 0, maxSeconds)
+	if s.OutageRealS != 0 {
+		c.between("outage_real_s", s.OutageRealS, leastOutageRealS, maxSeconds)
+	}
 	c.between("events", float64(s.Events), 0, 1e9)
 	c.between("history_hours", s.HistoryHours, 0, maxSeconds/3600)
 	c.between("writes_per_s", s.WritesPerS, 0, 1e6)

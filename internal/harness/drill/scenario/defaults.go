@@ -17,7 +17,7 @@ const (
 // blank has the defaults of the fields in which zero means something.
 func blank() *Scenario {
 	return &Scenario{
-		Name: "drill", Seed: 1, LeadInS: 10, Events: 20_000, HistoryHours: 72, WritesPerS: 5, Custody: true,
+		Name: "drill", Seed: 1, LeadInS: 10, OutageRealS: leastOutageRealS, Events: 20_000, HistoryHours: 72, WritesPerS: 5, Custody: true,
 		Phones: Phones{Count: 24, Wards: 6},
 		Sync:   Sync{PeriodS: 300, JitterS: 30, ScreenOnShare: 1, Background: true},
 		Server: Server{Cores: 2, MemoryMiB: 1024},
@@ -25,6 +25,10 @@ func blank() *Scenario {
 }
 
 func (s *Scenario) fillDefaults() {
+	s.Phones.Native = s.Phones.Native.orAll()
+	if s.Phones.Powered.IsZero() {
+		s.Phones.Powered = None
+	}
 	for i := range s.Retention {
 		r := &s.Retention[i]
 		r.Phones = r.Phones.orAll()

@@ -13,6 +13,8 @@ type Scenario struct {
 	Seed    uint64  `json:"seed"`
 	RunS    float64 `json:"run_s"`
 	LeadInS float64 `json:"lead_in_s"` // played in real time before the first fault
+	// OutageRealS is how much of an outage is played in real time, to measure copying between phones. 0 measures none.
+	OutageRealS float64 `json:"outage_real_s"`
 
 	Events       int             `json:"events"`
 	HistoryHours float64         `json:"history_hours"`
@@ -37,6 +39,10 @@ type Scenario struct {
 type Phones struct {
 	Count int `json:"count"`
 	Wards int `json:"wards"`
+	// Native phones run outside a browser, so other phones can connect to them.
+	Native Selector `json:"native"`
+	// Powered phones are always on, whatever their shift and their screen, and are preferred as hubs.
+	Powered Selector `json:"powered"`
 }
 
 // Retention is what some phones keep.

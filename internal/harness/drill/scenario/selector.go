@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// A Selector is a set of phones, written as "all" or as "0-59,70,80-170/10". Its zero value selects none.
+// A Selector is a set of phones, written as "all", "none" or "0-59,70,80-170/10". Its zero value selects none.
 type Selector struct {
 	text    string
 	strides []stride
@@ -21,6 +21,9 @@ type stride struct{ from, to, step int }
 // All selects every phone.
 var All = Selector{text: "all", strides: []stride{{0, math.MaxInt, 1}}}
 
+// None selects no phone. Unlike the zero value, it does not stand for a field that was left out.
+var None = Selector{text: "none"}
+
 var stridePattern = regexp.MustCompile(`^\s*(\d{1,7})(?:-(\d{1,7})(?:/(\d{1,7}))?)?\s*$`)
 
 // ParseSelector reads a selector.
@@ -28,6 +31,8 @@ func ParseSelector(text string) (Selector, error) {
 	switch text {
 	case All.text:
 		return All, nil
+	case None.text:
+		return None, nil
 	case "":
 		return Selector{}, nil
 	}
@@ -38,7 +43,7 @@ func ParseSelector(text string) (Selector, error) {
 			r = stride{from: digits(m[1]), to: digits(cmp.Or(m[2], m[1])), step: digits(cmp.Or(m[3], "1"))}
 		}
 		if r.step == 0 || r.to < r.from {
-			return Selector{}, fmt.Errorf(`%q does not select phones; write "all", or a list like "0-59,70,80-170/10"`, text)
+			return Selector{}, fmt.Errorf(`%q does not select phones; write "all", "none", or a list like "0-59,70,80-170/10"`, text)
 		}
 		s.strides = append(s.strides, r)
 	}

@@ -37,8 +37,11 @@ func (s *Scenario) SlowMbitS(channel, phone int) float64 {
 	return 0
 }
 
-// Presence is what a phone's shift has it doing at t.
+// Presence is what a phone's shift has it doing at t. A powered phone has no shift.
 func (s *Scenario) Presence(phone int, t float64) Presence {
+	if s.Phones.Powered.Has(phone) {
+		return Awake
+	}
 	for _, shift := range s.Shifts {
 		if shift.Phones.Has(phone) {
 			since := s.LocalHourAtZero + t/3600 - shift.StartHour

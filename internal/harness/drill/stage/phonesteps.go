@@ -80,7 +80,7 @@ func (p *Phone) harm() error {
 		p.offline = true
 	})
 	p.refresh()
-	p.stage.Site.Book.Judge.Lost(p.N)
+	p.stage.Site.Book.Destroyed(p.N, p.stage.Clock.T())
 	p.excuse()
 	return err
 }

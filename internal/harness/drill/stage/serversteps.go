@@ -80,6 +80,7 @@ func (s *Stage) inventory(server *Server) []gauge.Phone {
 	var phones []gauge.Phone
 	for _, p := range s.Phones {
 		if p.state().present {
+			s.Site.Book.Judge.Carried(p.N, held[p.N].Carried)
 			phones = append(phones, gauge.Phone{N: p.N, Awake: p.Reaches(server), Held: held[p.N]})
 		}
 	}

@@ -69,6 +69,9 @@ func (s *Stage) hand(p *Phone, line workload.Event) {
 	if cutOff {
 		s.Site.Book.CutOff(line.Line)
 	}
+	if state.away || p.suffers(scenario.PhoneAsleep) {
+		s.Site.Book.Asleep(line.Line)
+	}
 	timed := !cutOff && state.awake && s.Scenario.SlowMbitS(state.channel, p.N) == 0 && s.Clock.RanAt(line.T)
 	w.mu.Lock()
 	defer w.mu.Unlock()
