@@ -19,6 +19,7 @@ import (
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/token"
 	"lifeboat/web/console"
 )
@@ -34,6 +35,7 @@ type waits struct {
 
 type api struct {
 	host     *serverhost.Host
+	backend  control.Backend // the host, as far as clinical reads need it
 	tokens   token.Store
 	log      *slog.Logger
 	waits    waits
@@ -69,14 +71,33 @@ func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
 	return a.lanes.charts.Guard(a.chart)
 }
 
+// Reads answers /charts, /board, /blood and /report for a server that has no folder or port, such as a simulated one.
+// It asks for no token.
+func Reads(backend control.Backend, log *slog.Logger) http.Handler {
+	a := newReader(backend, log)
+	mux := http.NewServeMux()
+	mux.Handle("GET /charts", a.lanes.charts.Guard(a.chart))
+	mux.Handle("GET /board", a.lanes.lists.Guard(a.board))
+	mux.Handle("GET /blood", a.lanes.lists.Guard(a.blood))
+	mux.Handle("GET /report", a.lanes.across.Guard(a.report))
+	return mux
+}
+
 func newAPI(host *serverhost.Host, log *slog.Logger) *api {
+	a := newReader(host, log)
+	a.host = host
+	a.tokens = token.In(host.Dir())
+	return a
+}
+
+func newReader(backend control.Backend, log *slog.Logger) *api {
 	return &api{
-		host: host, tokens: token.In(host.Dir()), log: log, began: time.Now(),
+		backend: backend, log: log, began: time.Now(),
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
 		lanes:    newLanes(),
 		patients: newFolds(clinic.PatientType, foldFamily),
 		units:    newFolds(clinic.UnitType, foldDonation),
-		cases:    cases.NewIndex(host),
+		cases:    cases.NewIndex(backend),
 	}
 }
 
@@ -142,14 +163,14 @@ func (a *api) mount(mux *http.ServeMux) {
 func (a *api) do(ctx context.Context, f func(*server.Server)) error {
 	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
 	defer cancel()
-	return reply.With(http.StatusServiceUnavailable, a.host.Do(ctx, f))
+	return reply.With(http.StatusServiceUnavailable, a.backend.Do(ctx, f))
 }
 
 // peek is do without the wait for the disk. What f sees must not be told until a later do has returned.
 func (a *api) peek(ctx context.Context, f func(*server.Server)) error {
 	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
 	defer cancel()
-	return reply.With(http.StatusServiceUnavailable, a.host.Peek(ctx, f))
+	return reply.With(http.StatusServiceUnavailable, a.backend.Peek(ctx, f))
 }
 
 // settle waits until all that has been peeked at is durable.

@@ -41,6 +41,8 @@ type Config struct {
 	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
 	Zone   string // the name of the phone's own time zone
+	// Clock times the phone's records. The default is the system's.
+	Clock clock.Source
 }
 
 // An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
@@ -89,6 +91,7 @@ func (a *App) start() error {
 	a.void = p.Roster().Void()
 	a.host = phonehost.Start(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
+		Clock: a.cfg.Clock,
 	})
 	return nil
 }
