@@ -45,6 +45,7 @@ type write struct {
 	Life, Losses        int32 // the phone's life, and the site's losses, at the time
 	NamedTo             int32 // the end of its entities in Named
 	Receipt             Mark  // when it was first told a position
+	SafeAt              Mark  // when it was first told safe
 	Carrier             carrier
 	Local, Copied, Safe bool
 }
@@ -102,7 +103,11 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 	w := &r.Writes[n]
 	w.Local = true
 	w.Copied = w.Copied || state == event.Copied && !r.closed
-	w.Safe = w.Safe || state == event.Safe && !r.closed
+	if state == event.Safe && !w.Safe && !r.closed {
+		r.Moments++
+		w.Safe = true
+		w.SafeAt = r.Moments
+	}
 	if p.Seq == 0 {
 		return
 	}

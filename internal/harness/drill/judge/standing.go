@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/harness/drill/scenario"
+	"lifeboat/internal/model/event"
 )
 
 // The states of a status.
@@ -69,10 +70,17 @@ func (t *trial) checkStanding() {
 
 // knownBefore counts the recovered writes that a full roll call at that moment would have brought to light.
 func (t *trial) knownBefore(mark Mark) (count int) {
+	excused := int32(0) // living phones that a roll call need not hear
+	for _, phone := range t.WrittenOff {
+		if t.survives(int32(phone)) {
+			excused++
+		}
+	}
 	for n := number(1); int(n) < len(t.Writes); n++ {
 		w := &t.Writes[n]
 		stamped := w.Receipt != 0 && w.Receipt <= mark && t.intact(w) && !slices.Contains(t.WrittenOff, int(w.Phone))
-		if t.recovered(n) && (stamped || t.carriedAt(w, mark)) {
+		kept := w.Safe && w.SafeAt <= mark && t.Custody && t.Losses-w.Losses+excused < event.SafeCopies
+		if t.recovered(n) && (stamped || kept || t.carriedAt(w, mark)) {
 			count++
 		}
 	}

@@ -18,7 +18,7 @@ type Config struct {
 	Loss       float64 // the chance, below 1, that a transmission must be repeated
 	QueueBytes int     // of the one queue that a channel without Wifi has
 	Contention float64 // the rate is divided by 1 + Contention × stations waiting
-	WifiServer bool    // the server is on the air too, so each packet crosses twice
+	WifiServer bool    // the server is on the air too, so each of its packets crosses twice
 	Wifi       *Wifi   // nil is a plain channel, on which only bytes take time
 }
 
@@ -31,6 +31,7 @@ type Channel struct {
 	timer       *time.Timer
 	counters    Counters
 	medium      medium
+	allowance   allowance
 
 	onAir   *turn            // nil while the air is idle
 	flying  []packet         // sent, and not yet arrived
@@ -136,6 +137,9 @@ func (c *Channel) start(at time.Time) {
 	c.onAir = c.medium.take(at)
 	if c.onAir != nil {
 		c.onAir.ends = c.after(at, c.onAir.airtime)
+		if c.network.instant {
+			c.allowance.spend(c.onAir)
+		}
 	}
 }
 

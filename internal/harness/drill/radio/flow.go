@@ -109,6 +109,9 @@ func (f *flow) send(data []byte) {
 		if len(f.unsent) >= sendPackets || f.unread >= windowBytes {
 			return false
 		}
+		if f.link.network.instant && !f.link.channel.allowance.admits(f) {
+			return false
+		}
 		f.unread += len(data)
 		f.link.channel.submit(f, packets)
 		return true

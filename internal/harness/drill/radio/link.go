@@ -11,24 +11,51 @@ import (
 // ErrOffline is the answer to a dial from a station whose radio is off.
 var ErrOffline = errors.New("network is unreachable")
 
-// A link is one connection, from a station (the near end) to a host's real socket (the far end).
+// A link is one station's part of a connection. The station is its near end. Its far end is a host's real socket, or
+// the link of another station.
 type link struct {
 	network   *Network
-	station   *Station
+	station   *Station // nil until it is attached
 	channel   *Channel
 	slowMbitS float64
-	host      *Host
-	near      net.Conn
+	host      *Host    // nil between stations
+	other     *link    // nil to a host
+	near      net.Conn // nil for a datagram
 	up, down  *flow
+}
+
+func newLink(network *Network, near net.Conn) *link {
+	l := &link{network: network, near: near}
+	l.up = newFlow(l, true)
+	l.down = newFlow(l, false)
+	return l
+}
+
+// attach puts the link on a station's present channel, at its present rate. The caller holds the lock.
+func (l *link) attach(s *Station) {
+	l.station = s
+	l.channel = s.channel
+	l.slowMbitS = s.slowMbitS
+	s.links[l] = true
+}
+
+// dialFrom attaches the link to the station that opens it, which knows at once if its own radio is off.
+func (l *link) dialFrom(s *Station) (err error) {
+	l.network.with(func() {
+		l.attach(s)
+		if s.offline {
+			err = ErrOffline
+		}
+	})
+	return err
 }
 
 // Carry connects near to the host at address, and carries their traffic until both have closed.
 // ctx bounds only the wait for an answer.
 func (s *Station) Carry(ctx context.Context, near net.Conn, address string) error {
-	l := &link{network: s.network, station: s, host: s.network.Host(address), near: near}
-	l.up = newFlow(l, true)
-	l.down = newFlow(l, false)
-	far, err := l.handshake(ctx)
+	l := newLink(s.network, near)
+	l.host = s.network.Host(address)
+	far, err := l.handshake(ctx, s)
 	if err != nil {
 		l.forget()
 		return &net.OpError{Op: "dial", Net: "tcp", Err: err}
@@ -38,17 +65,10 @@ func (s *Station) Carry(ctx context.Context, near net.Conn, address string) erro
 }
 
 // handshake takes one round trip through the channel's queue, once there is anyone to answer.
-func (l *link) handshake(ctx context.Context) (net.Conn, error) {
+func (l *link) handshake(ctx context.Context, from *Station) (net.Conn, error) {
 	defer context.AfterFunc(ctx, l.sever)()
-	offline := false
-	l.network.with(func() {
-		l.channel = l.station.channel
-		l.slowMbitS = l.station.slowMbitS
-		offline = l.station.offline
-		l.station.links[l] = true
-	})
-	if offline {
-		return nil, ErrOffline
+	if err := l.dialFrom(from); err != nil {
+		return nil, err
 	}
 	target := ""
 	l.up.retry(firstRedial, func() bool {
@@ -59,14 +79,22 @@ func (l *link) handshake(ctx context.Context) (net.Conn, error) {
 		l.host.links[l] = true
 		return true
 	})
-	for _, f := range [...]*flow{l.up, l.down} {
-		f.send(nil)
-		f.receive()
-		if f.ctx.Err() != nil {
-			return nil, cmp.Or(ctx.Err(), ErrOffline)
-		}
+	if !cross(nil, l.up, l.down) {
+		return nil, cmp.Or(ctx.Err(), ErrOffline)
 	}
 	return l.network.connect(ctx, target)
+}
+
+// cross takes one packet along some flows in turn, and reports whether it got to the end. nil is a control packet.
+func cross(data []byte, flows ...*flow) bool {
+	for _, f := range flows {
+		f.send(data)
+		f.receive()
+		if f.ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *link) carry(far net.Conn) {
@@ -81,10 +109,16 @@ func (l *link) carry(far net.Conn) {
 	l.forget()
 }
 
-// passable reports whether packets get through just now.
+// passable reports whether packets get through just now, all the way.
 func (l *link) passable() bool {
-	return !l.channel.down && !l.station.blackholed && l.station.side == l.host.side
+	if l.other != nil {
+		return l.onAir() && l.other.onAir() && l.station.side == l.other.station.side
+	}
+	return l.onAir() && l.station.side == l.host.side
 }
+
+// onAir reports whether packets get between the station and its access point.
+func (l *link) onAir() bool { return !l.channel.down && !l.station.blackholed }
 
 // sever ends the traffic, and tells neither end.
 func (l *link) sever() {
@@ -92,11 +126,22 @@ func (l *link) sever() {
 	l.down.kill()
 }
 
-func (l *link) forget() {
+// drop ends the traffic, and tells only the station.
+func (l *link) drop() {
 	l.sever()
-	_ = l.near.Close() // it may be closed already
+	if l.near != nil {
+		_ = l.near.Close() // it may be closed already
+	}
+}
+
+func (l *link) forget() {
+	l.drop()
 	l.network.with(func() {
-		delete(l.station.links, l)
-		delete(l.host.links, l)
+		if l.station != nil {
+			delete(l.station.links, l)
+		}
+		if l.host != nil {
+			delete(l.host.links, l)
+		}
 	})
 }

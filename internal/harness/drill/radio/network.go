@@ -1,4 +1,4 @@
-// Package radio emulates the shared radio channels between phones and servers, in front of real sockets.
+// Package radio emulates the shared radio channels between phones and servers, and among phones, in front of real sockets.
 //
 // A channel keeps its own exact time: each packet starts when the one before it ends, however late the timer that
 // notices. So a coarse or busy clock can delay a delivery, but neither adds capacity nor loses any.
@@ -18,17 +18,19 @@ type Network struct {
 	cancel  context.CancelFunc
 	connect func(ctx context.Context, target string) (net.Conn, error)
 
-	mu       sync.Mutex // guards everything in the package
-	seed     uint64
-	instant  bool
-	channels []*Channel
-	hosts    map[string]*Host
-	total    Counters
+	mu        sync.Mutex // guards everything in the package
+	seed      uint64
+	instant   bool
+	channels  []*Channel
+	hosts     map[string]*Host
+	listeners map[string]*listener // of stations, by address
+	stations  int
+	total     Counters
 }
 
 // New makes a network with no channels. The seed decides which packets are lost.
 func New(seed uint64) *Network {
-	n := &Network{seed: seed, hosts: map[string]*Host{}, connect: connect}
+	n := &Network{seed: seed, hosts: map[string]*Host{}, listeners: map[string]*listener{}, connect: connect}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
@@ -45,6 +47,7 @@ func (n *Network) AddChannel(cfg Config) *Channel {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c := &Channel{network: n, normal: cfg, cfg: cfg, waiting: map[*Station]int{}}
+	c.allowance.parked = map[*flow]bool{}
 	c.medium = &plain{Channel: c}
 	if cfg.Wifi != nil {
 		c.medium = &wifi{Channel: c, Wifi: *cfg.Wifi, epoch: time.Now()}
@@ -57,8 +60,15 @@ func (n *Network) AddChannel(cfg Config) *Channel {
 }
 
 // SetInstant turns fast-forward on or off. While it is on nothing takes time, but traffic is still counted and
-// faults still apply.
-func (n *Network) SetInstant(on bool) { n.with(func() { n.instant = on }) }
+// faults still apply. Traffic between stations stops once it has used the airtime that Skip granted.
+func (n *Network) SetInstant(on bool) {
+	n.with(func() {
+		n.instant = on
+		for _, c := range n.channels {
+			c.allowance.unpark()
+		}
+	})
+}
 
 // Counters is the traffic of all channels so far.
 func (n *Network) Counters() Counters { return n.read(&n.total) }

@@ -9,6 +9,7 @@ import (
 // A Station is one phone's radio.
 type Station struct {
 	network   *Network
+	number    int // from 1, across the network
 	channel   *Channel
 	slowMbitS float64
 	links     map[*link]bool
@@ -22,7 +23,15 @@ type Station struct {
 
 // AddStation adds a station. If slowMbitS is not zero, its packets hold the whole channel at that rate.
 func (c *Channel) AddStation(slowMbitS float64) *Station {
-	return &Station{network: c.network, channel: c, slowMbitS: slowMbitS, links: map[*link]bool{}}
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	c.network.stations++
+	return &Station{network: c.network, number: c.network.stations, channel: c, slowMbitS: slowMbitS, links: map[*link]bool{}}
+}
+
+// IP is the station's address, which exists only in the emulation.
+func (s *Station) IP() string {
+	return net.IPv4(10, byte(128+s.number>>16), byte(s.number>>8), byte(s.number)).String()
 }
 
 // Dial connects to a host, and fits http.Transport's DialContext. If nothing answers, it waits for ctx.
@@ -46,7 +55,7 @@ func (s *Station) Relay(l net.Listener, address string) error {
 	}
 }
 
-// SetOffline turns the radio off or on. The station's connections fail at once, but their servers are not told.
+// SetOffline turns the radio off or on. The station's connections fail at once, but their other ends are not told.
 func (s *Station) SetOffline(offline bool) {
 	s.network.with(func() {
 		s.offline = offline
@@ -67,8 +76,7 @@ func (s *Station) Roam(to *Channel, slowMbitS float64) {
 
 func (s *Station) dropLinks() {
 	for l := range s.links {
-		l.sever()
-		_ = l.near.Close() // it may be closed already
+		l.drop()
 	}
 }
 
@@ -80,7 +88,7 @@ func (s *Station) SetBlackholed(on bool) { s.network.with(func() { s.blackholed 
 // a reply never hears anything again, so that the reply is truly lost, and not just late.
 func (s *Station) SetDropReplies(on bool) { s.network.with(func() { s.dropReplies = on }) }
 
-// SetSide puts the station on one side of a partition. It reaches only the hosts on that side.
+// SetSide puts the station on one side of a partition. It reaches only the hosts and stations on that side.
 func (s *Station) SetSide(side int) { s.network.with(func() { s.side = side }) }
 
 // Fade lets only a trickle through, as when a phone is carried to the edge of the range. Zero ends that.
