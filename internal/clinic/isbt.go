@@ -63,7 +63,7 @@ func UnitKeyOf(number, productCode string, known func(key string) bool) (string,
 	case hasShape(labelOf(typed).donation, donationShape):
 		return "", err // its donation may well be known, since a slip can land on another bag
 	case known(typed) || isOwnLabel(typed):
-		return typed, nil // such a bag is its donation's only product
+		return UnitKey(typed, productCode), nil // each product that the site makes from one donation is a unit of its own
 	}
 	return "", err
 }

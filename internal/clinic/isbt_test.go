@@ -6,6 +6,13 @@ import (
 	"lifeboat/internal/clinic"
 )
 
+func TestTwoProductsOfADonationThatWasCollectedOnSiteAreTwoUnits(t *testing.T) {
+	known := func(string) bool { return true }
+	cells, _ := clinic.UnitKeyOf("WBB-014", "RC", known)
+	plasma, _ := clinic.UnitKeyOf("WBB-014", "FFP", known)
+	equal(t, "the keys", cells+" "+plasma, "WBB-014-RC WBB-014-FFP")
+}
+
 func TestASlipIsRefusedThoughItLandsOnAKnownBag(t *testing.T) {
 	everyBag := func(string) bool { return true }
 	box := string(clinic.CheckCharacter(donation))

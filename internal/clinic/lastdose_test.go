@@ -68,7 +68,7 @@ func TestAMergeRaisesWhatWouldHaveBeenWarnedOf(t *testing.T) {
 	s.Write(2, "P", "drug_order", `{"stop":%q}`, amoxicillin)
 	s.Write(2, "P", "drug_order", morphine)
 	s.Write(2, "P", "drug_order", `{"drug":"ampicillin"}`)
-	equal(t, "after orders that were warned of", alertKinds(patient(t, s, "P")), nil)
+	equal(t, "after orders that were warned of", alertKinds(patient(t, s, "P")), []string{"allergy"})
 }
 
 func TestADoseThatAnUnseenAllergyForbadeIsRaised(t *testing.T) {

@@ -58,23 +58,25 @@ func TestDetailsOnAMergedWristbandThatWasNeverRegisteredAdmitNobody(t *testing.T
 }
 
 func TestWhatIsRestoredIsWeighedAgainstWhatWasWrittenMeanwhile(t *testing.T) {
-	const amoxicillin, ceftriaxone = `{"drug":"amoxicillin","every_h":8}`, `{"drug":"ceftriaxone","every_h":24}`
+	const amoxicillin, gentamicin = `{"drug":"amoxicillin","every_h":8}`, `{"drug":"gentamicin","every_h":24}`
 	for name, c := range map[string]struct{ kind, body, order, alert string }{
 		"an allergy":  {"correction", `{"target":"ALLERGY"}`, amoxicillin, clinic.AlertAllergy},
-		"an order":    {"correction", `{"target":"ORDER"}`, ceftriaxone, clinic.AlertDuplicate},
-		"a stop":      {"drug_order", `{"stop":"ORDER"}`, ceftriaxone, clinic.AlertDuplicate},
-		"a discharge": {"discharge", `{"outcome":"home"}`, ceftriaxone, clinic.AlertDuplicate},
+		"an order":    {"correction", `{"target":"ORDER"}`, gentamicin, clinic.AlertDuplicate},
+		"a stop":      {"drug_order", `{"stop":"ORDER"}`, gentamicin, clinic.AlertDuplicate},
+		"a discharge": {"discharge", `{"outcome":"home"}`, gentamicin, clinic.AlertDuplicate},
 	} {
 		for _, meanwhile := range []bool{true, false} {
 			s := clinictest.New()
 			s.Write(1, "P", "register", `{"admit":true}`)
-			order := s.Write(1, "P", "drug_order", ceftriaxone)
+			order := s.Write(1, "P", "drug_order", gentamicin)
 			allergy := s.Write(1, "P", "allergy", `{"substance":"amoxicillin"}`)
 			ended := s.Write(1, "P", c.kind, "%s", strings.NewReplacer("ORDER", order.String(), "ALLERGY", allergy.String()).Replace(c.body))
 			s.Write(1, "P", "move", `{"ward":"1"}`)
 			var want []string
 			if meanwhile {
 				s.Write(1, "P", "drug_order", "%s", c.order)
+			}
+			if meanwhile || c.alert == clinic.AlertAllergy {
 				want = []string{c.alert}
 			}
 			s.Write(1, "P", "correction", `{"target":%q}`, ended)

@@ -72,11 +72,13 @@ func (c *allergyCheck) weigh(r *Record, drug, headline string) {
 			c.in.cutShort = true
 			return
 		}
-		// Outside systems are shown no warning, and pass for one author.
+		// An open order is a hazard whoever had seen what. Outside systems are shown no warning, and pass for one author.
 		unwarned := a.record.byOutsider() && r.byOutsider() || c.unwarned(a.record, r)
-		if unwarned && c.clashes(drug, a.substance) {
+		if (unwarned || r.Kind == KindOrder) && c.clashes(drug, a.substance) {
 			c.raised[drugKey(drug)] = true
-			c.in.raise(AlertAllergy, headline, history{a.record, r}, (*Record).Describe)
+			if alert := c.in.raise(AlertAllergy, headline, history{a.record, r}, (*Record).Describe); r.Kind == KindOrder {
+				alert.Remedy = "Stop the order, or correct the allergy, to settle it."
+			}
 			return
 		}
 	}

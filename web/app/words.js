@@ -43,7 +43,7 @@ export const orderTimes = ({ last_dose, withheld, on_hold, due_at, unread_every,
   dotted(
     on_hold && "On hold",
     last_dose ? `Last given ${when(last_dose)}` : !doses_unknown && "Not given yet",
-    doses_unknown && "Its doses may have been lost",
+    doses_unknown && (due_at ? "A colleague may have given it: ask first" : "Its doses may have been lost"),
     withheld && `withheld ${when(withheld.at)}${withheld.reason ? ` (${withheld.reason})` : ""}`,
     due_at && `due ${when(due_at)}`,
     unread_every && `may repeat: “${unread_every}” was not understood, so no later dose will show as due`,

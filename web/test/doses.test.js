@@ -249,7 +249,7 @@ test("doses, numbers and times", async (t) => {
     await b.openChart("P-4");
     await b.sees("Not given yet");
     await site.destroy();
-    for (const phone of [a, b]) await phone.sees("No server.").then(() => phone.record("Give", {}));
+    for (const phone of [a, b]) await phone.sees("No server.").then(() => phone.record("Give", {}, "Ask before"));
     await setClock(b, -hourMs); // what follows takes an hour to arrive
     for (const substance of ["latex", "iodine", "nuts", "eggs"])
       await b.record("Allergy", { "Allergic to": substance });

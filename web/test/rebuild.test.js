@@ -92,8 +92,11 @@ test("three browsers rebuild a destroyed server", async (t) => {
   await t.test("a double tap files one dose", async () => {
     await c.openChart("P-1");
     await c.press("Give");
-    await c.button("Record").click({ trial: true }); // a form that has just opened takes no press
-    await c.button("Record").evaluate((button) => [1, 2].forEach(() => /** @type {HTMLElement} */ (button).click()));
+    await c.press("Record");
+    await c.sees("Ask before you give it");
+    const anyway = c.button("Record anyway");
+    await anyway.click({ trial: true }); // a warning that has just appeared takes no press
+    await anyway.evaluate((button) => [1, 2].forEach(() => /** @type {HTMLElement} */ (button).click()));
     await c.sees("Given: ketamine 20 mg");
     await c.reload();
     await c.openChart("P-1");

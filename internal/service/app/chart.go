@@ -55,6 +55,9 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 		page.Complete = false
 	}
 	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
+	for i := range p.Orders {
+		p.Orders[i].DosesUnknown = p.Orders[i].DosesUnknown || !serving(a.host.Status()) // a colleague may have given it
+	}
 	p.Doses = nil
 	p.Transfusions = nil
 	if p.Vitals != nil {

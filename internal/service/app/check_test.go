@@ -19,7 +19,13 @@ const (
 	receiving = `"receiving":true,"product":"red_cells"`
 )
 
+// doseWarnings leaves out the question that every dose draws while there is no server.
 func (a offline) doseWarnings(key, drug string) string {
+	a.t.Helper()
+	return strings.TrimSpace(strings.TrimSuffix(a.allDoseWarnings(key, drug), colleaguesUnheard))
+}
+
+func (a offline) allDoseWarnings(key, drug string) string {
 	a.t.Helper()
 	write := fmt.Sprintf(`{"type":"patient","key":%q,"kind":"drug_dose","body":{"drug":%q}}`, key, drug)
 	return strings.Join(ask[[]string](a, "warnings", fmt.Sprintf(`{"write":%s,"now":%d}`, write, now())), " ")
@@ -235,6 +241,28 @@ func TestAReturningPatientsChartDoesNotVouchForAStayThatThePhoneNeverMet(t *test
 		first.write("P-1", "register", `"body":{"ward":"A"}`)
 		if got := first.chartOf("P-1").Lacks; !strings.Contains(got, doubt) {
 			t.Errorf("a phone that has forgotten the wristband says %q", got)
+		}
+	})
+}
+
+func TestWithNoServerAnOrderSaysThatAColleagueMayHaveGivenIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 1024)
+		s.write(patient("P-1"), "register", `{"ward":"A"}`)
+		s.write(patient("P-1"), "drug_order", `{"drug":"morphine","dose":"5 mg","every_h":4}`)
+		a := s.enrol("nurse", "A")
+		a.chartOf("P-1")
+		a.use(listHolds, onScreen)
+		for _, down := range []bool{false, true} {
+			if down {
+				s.stop()
+				a.use(time.Minute, onScreen)
+			}
+			unknown := a.chartOf("P-1").Orders[0].DosesUnknown
+			asked := strings.Contains(a.allDoseWarnings("P-1", "morphine"), "Ask before")
+			if unknown != down || asked != down {
+				t.Errorf("server down: %v; the order's doses are unknown: %v; Record asks: %v", down, unknown, asked)
+			}
 		}
 	})
 }

@@ -108,7 +108,7 @@ func rows(board []clinic.Summary) (all string) {
 
 // sheetEntry is what the handover sheet shows of one.
 func sheetEntry(p clinic.Patient) string {
-	open := slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
+	open := openOrdersByTheRecords(p.Orders)
 	return asJSON([]any{row(p.Summary), append([]clinic.Order{}, open...), p.Signs, p.Vitals, p.Surgeries})
 }
 
@@ -242,4 +242,15 @@ func (a offline) catchesUp(h *hospital, ward, when string) {
 	if found := a.differences(want, true, open...); len(found) > 0 {
 		a.t.Fatalf("%s, after 30 s: %s", when, found[0])
 	}
+}
+
+// openOrdersByTheRecords leaves out the doubt that a phone with no server has of every order.
+func openOrdersByTheRecords(orders []clinic.Order) []clinic.Order {
+	open := []clinic.Order{}
+	for _, o := range orders {
+		if o.DosesUnknown = false; o.Open() {
+			open = append(open, o)
+		}
+	}
+	return open
 }

@@ -10,6 +10,8 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+const colleaguesUnheard = "There is no server, so this phone cannot tell whether a colleague has given this dose. Ask before you give it."
+
 // A Draft is a write that has not been made yet.
 type Draft struct {
 	Write json.RawMessage `json:"write"`
@@ -27,6 +29,9 @@ func (c *check) draft(d Draft) ([]string, error) {
 	if kind := clinic.KindOf(w.Kind); kind == clinic.KindDose || kind == clinic.KindOrder {
 		who, _ := c.site().Summary(w.Entities[0].Key) // reading the chart cache cannot fail
 		warnings = slices.Concat(warnings, c.doubtsOfPatient(who), c.doubtsOfUnread())
+	}
+	if engine := c.host.Status(); clinic.KindOf(w.Kind) == clinic.KindDose && engine.Enrolled && !serving(engine) {
+		warnings = append(warnings, colleaguesUnheard)
 	}
 	return append([]string{}, warnings...), err
 }

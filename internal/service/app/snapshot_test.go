@@ -44,7 +44,7 @@ func TestWithNoServerAndNoPagesTheWardIsRightAndOthersCanBeTakenOver(t *testing.
 				t.Errorf("seed %d: the board is\n%s\nwant\n%s", seed, got, want.board)
 			}
 			needs := func(p *clinic.Patient) string {
-				open := slices.DeleteFunc(append([]clinic.Order{}, p.Orders...), func(o clinic.Order) bool { return !o.Open() })
+				open := openOrdersByTheRecords(p.Orders)
 				return asJSON([]any{p.Identity, p.Allergies, p.Triage, open})
 			}
 			for key, whole := range want.patients {

@@ -13,7 +13,7 @@ const bloodUnit = (key) => ({ type: "blood_unit", key });
 const labelFields = () => [
   text("number", "Donation number, then the boxed character", { ...required, autocapitalize: "characters" }),
   text("code", "Product code", { autocapitalize: "characters" }),
-  h("small", {}, "For blood that was collected here, give the bag's own number, such as WBB-014, and no code."),
+  h("small", {}, "For blood that was collected here, give the bag's own number, such as WBB-014."),
 ];
 
 /**
