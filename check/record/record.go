@@ -36,6 +36,7 @@ const (
 // The states of a write.
 const (
 	Local   = "local"
+	Copied  = "copied"
 	Stamped = "stamped"
 	Safe    = "safe"
 	Refused = "refused"

@@ -61,8 +61,11 @@ func (s *site) settle(final bool) {
 	s.expect(1, "the site comes to rest whole, with every entry safe", client.Settle(ctx, s.apis(), time.Second, final))
 }
 
-// reaches waits for a phone to say one of the states of a write.
+// reaches waits for a phone to say one of the states of a write. One that is copied is still local: no server has it.
 func (p *phone) reaches(w client.Write, states ...string) error {
+	if slices.Contains(states, record.Local) {
+		states = append(states, record.Copied)
+	}
 	for deadline := time.Now().Add(patience); !slices.Contains(states, p.Told(w).State); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s says %q of write %s, not %v", p.who, p.Told(w).State, w.Ref, states)

@@ -53,7 +53,7 @@ func (id *Identity) Leaves(hosts []string, now func() time.Time) (*Leaves, error
 	if err != nil {
 		return nil, err
 	}
-	minimal, err := minimalCertificate(id.LeafSeed)
+	minimal, err := MinimalCertificate(id.LeafSeed)
 	return &Leaves{id: id, root: root, issuer: signer{issuer, p256(id.IssuerSeed[:])}, minimal: minimal, hosts: hosts, now: now}, err
 }
 
@@ -117,7 +117,8 @@ func (l *Leaves) start() time.Time {
 	return l.now().Add(-backdate).Truncate(step)
 }
 
-func minimalCertificate(seed [32]byte) (*tls.Certificate, error) {
+// MinimalCertificate is the smallest certificate that parses. It proves nothing, and is for clients that send PhoneName.
+func MinimalCertificate(seed [32]byte) (*tls.Certificate, error) {
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: always, NotAfter: always}
 	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
