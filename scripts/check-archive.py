@@ -117,7 +117,8 @@ def canonical(e: dict[str, Any], body: bytes) -> bytes:
     entities = e["entities"]
     out = b"E" + term.to_bytes(8, "big") + uv(seq) + sv(e["stamped"]) + uv(len(entities) * 2 + e["essential"])
     out += b"".join(uv(entity["count"]) for entity in entities)
-    out += event_id(e["id"]) + event_id(e.get("after")) + sv(e["time"]) + sized(e["kind"].encode()) + uv(len(entities))
+    out += event_id(e["id"]) + event_id(e.get("after")) + sv(e["time"]) + sized(e["kind"].encode())
+    out += uv(len(entities) + 64) + sized(bytes.fromhex(e["fields"])) if "fields" in e else uv(len(entities))
     out += b"".join(sized(entity["type"].encode()) + sized(entity["key"].encode()) for entity in entities)
     return out + spans(e["seen_all"]) + spans(e["seen_essential"]) + sized(body)
 
@@ -129,9 +130,10 @@ POSITION = rf'"{NUMBER}\.[0-9a-f]{{8}}:{NUMBER}"'
 ID = rf'"[0-9a-f]{{8}}-[0-9a-f]{{12}}-{NUMBER}"'
 ENTITY = rf'\{{"type":{STRING},"key":{STRING},"count":{NUMBER}\}}'
 SPANS = rf"\[(?:\[{POSITION},{POSITION}\],?)*\]"
+HEX = r'"(?:[0-9a-f]{2})+"'
 HEAD = re.compile(
     rf'\{{"position":{POSITION},"stamped":-?{NUMBER},"essential":(?:true|false),"id":{ID}(?:,"after":{ID})?,"time":-?{NUMBER},'
-    rf'"kind":{STRING},"entities":\[(?:{ENTITY},?)+\],"seen_all":{SPANS},"seen_essential":{SPANS}'.encode()
+    rf'"kind":{STRING},"entities":\[(?:{ENTITY},?)+\],"seen_all":{SPANS},"seen_essential":{SPANS}(?:,"fields":{HEX})?'.encode()
 )
 
 

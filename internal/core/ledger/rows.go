@@ -11,7 +11,7 @@ import (
 // A row of a base is one entry of its group's entity. Its numbers are varints, and most are differences from the row
 // before it:
 //
-//	flags, sequence number, stamp, author, counter, time, kind, counts, [after], seen, body
+//	flags, sequence number, stamp, author, counter, time, kind, counts, [after], [fields], seen, body
 //
 // The author and the kind are places in the summary's lists. An entry of several entities names each beside its count.
 // A row of a supplement is a sequence number and a body.
@@ -20,6 +20,7 @@ const (
 	hasSeveral  // entities
 	hasAfter
 	isPointer // to a shared row (shared.go)
+	hasFields
 )
 
 // A rowState is what a group's next row is counted from.
@@ -46,6 +47,9 @@ func (s *rowState) appendRow(b []byte, e *event.Entry, key rowKey, seen []byte) 
 	if e.After.Counter != 0 {
 		flags |= hasAfter
 	}
+	if e.Fields != "" {
+		flags |= hasFields
+	}
 	b = s.appendSeq(append(b, flags), e)
 	b = binary.AppendVarint(b, e.Stamped-s.stamped)
 	s.stamped = e.Stamped
@@ -63,6 +67,9 @@ func (s *rowState) appendRow(b []byte, e *event.Entry, key rowKey, seen []byte) 
 		b = binary.AppendUvarint(b, uint64(e.After.Phone))
 		b = binary.AppendUvarint(b, e.After.Boot)
 		b = binary.AppendUvarint(b, uint64(e.After.Counter))
+	}
+	if flags&hasFields != 0 {
+		b = appendBytes(b, string(e.Fields))
 	}
 	return appendBytes(b, seen)
 }
@@ -197,6 +204,10 @@ func (r *rowReader) entry(e *event.Entry, flags uint64, b *base) {
 	e.After = event.ID{}
 	if flags&hasAfter != 0 {
 		e.After = event.ID{Phone: event.PhoneID(r.uvarint()), Boot: r.uvarint(), Counter: uint32(r.uvarint())}
+	}
+	e.Fields = ""
+	if flags&hasFields != 0 {
+		e.Fields = event.Fields(r.bytes())
 	}
 	e.Seen = r.readSeen()
 	e.Body = r.bytes()

@@ -204,7 +204,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if p.outbox.mayHide(w.Form) {
 		return event.ID{}, ErrFormUnread
 	}
-	notice := p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
+	notice := p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: w.Fields(), Body: w.Body}, w.Form)
 	p.out.Notices = append(p.out.Notices, notice)
 	return notice.ID, nil
 }

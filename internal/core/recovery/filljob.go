@@ -100,5 +100,5 @@ func sameHeader(named, copied event.Event) bool {
 	if named.ID.Phone == 0 {
 		copied.Time = named.Time // a write through the API is timed by whichever server took it
 	}
-	return bytes.Equal(named.Append(nil), copied.Append(nil))
+	return bytes.Equal(named.AsWritten().Append(nil), copied.AsWritten().Append(nil))
 }

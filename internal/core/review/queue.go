@@ -101,7 +101,7 @@ func (q *Queue) WantsOf(mirror *clients.Session) bool {
 // may have gone with its server.
 func (q *Queue) HoldAll(events []event.Event) {
 	for i := range events {
-		if e := &events[i]; e.Check() == nil && !q.history.HasEvent(e.ID) {
+		if e := &events[i]; e.AsWritten().Check() == nil && !q.history.HasEvent(e.ID) {
 			q.Hold(e)
 		}
 	}

@@ -17,7 +17,7 @@ var errKeysCollide = fmt.Errorf("%w, or has the same short hash as one that has;
 // KeyedEvent is the event of a write that no phone authored. The same key and write give the same id on any server: the
 // key makes its boot number, and the write its counter. It follows no other, so its After has more of the key's hash.
 func KeyedEvent(key string, w event.Write) event.Event {
-	e := event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}
+	e := event.Event{Kind: w.Kind, Entities: w.Entities, Fields: w.Fields(), Body: w.Body}
 	keySum := sha256.Sum256([]byte("K" + key))
 	writeSum := sha256.Sum256(e.Append([]byte{'W'}))
 	e.ID.Boot = binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits)

@@ -17,8 +17,14 @@ var eventsFile = flag.String("events", "", "event lines to measure, in place of 
 
 const benchEntries = 1 << 16
 
-// benchHistory stamps a workload as a server would. Each phone has synced within the last five minutes.
-func benchHistory(b *testing.B) (entries []event.Entry) {
+// benchHistory leaves out the first events, when the hospital is still filling.
+func benchHistory(b *testing.B) []event.Entry {
+	entries := wholeBenchHistory(b)
+	return entries[max(0, len(entries)-benchEntries):]
+}
+
+// wholeBenchHistory stamps a workload as a server would. Each phone has synced within the last five minutes.
+func wholeBenchHistory(b *testing.B) (entries []event.Entry) {
 	const phones, start, syncMs = 180, 1_800_000_000_000, 300_000
 	source := workload.Generate(workload.Params{Seed: 1, Events: 1_200_000, HistoryHours: 72, Phones: phones, Wards: 6})
 	if *eventsFile != "" {
@@ -48,7 +54,7 @@ func benchHistory(b *testing.B) (entries []event.Entry) {
 			break
 		}
 	}
-	return entries[max(0, len(entries)-benchEntries):]
+	return entries
 }
 
 // partsOf splits a run's entries as its bodies are split: essential, and the rest.

@@ -36,6 +36,8 @@ const (
 	modelled = 3
 	// Bodies that are modelled with their words in families. An index has too few words to gain by that.
 	withFamilies = 4
+	// An index that is modelled with its events' fields. One whose events have none is still written as modelled.
+	withFields = 5
 )
 
 // What is worth a model, and what is too much for one.
@@ -57,12 +59,22 @@ func EncodeIndex(entries []event.Entry, effort Effort) []byte {
 	if effort == Best && len(entries) >= minModelledEntries {
 		w := newTextEncoder(modelled, event.MaxName)
 		defer w.release()
-		codeIndex(w, entries[0].Position, entries)
-		if data := w.finish([]byte{modelled}); data != nil {
+		format := indexFormat(entries)
+		codeIndex(w, format, entries[0].Position, entries)
+		if data := w.finish([]byte{format}); data != nil {
 			return data
 		}
 	}
 	return storeIndex(entries)
+}
+
+func indexFormat(entries []event.Entry) byte {
+	for i := range entries {
+		if entries[i].Fields != "" {
+			return withFields
+		}
+	}
+	return modelled
 }
 
 // DecodeIndex unpacks count entries with consecutive positions from first, which is zero for events with no stamp.
@@ -94,13 +106,13 @@ func (r *Scratch) DecodeIndex(data []byte, first event.Position, count int) ([]e
 	if len(data) == 0 || count < 0 || count > MaxEntries || int64(first.Seq)+int64(count)-1 > event.MaxSeq {
 		return nil, event.ErrMalformed
 	}
-	if data[0] != modelled {
+	if data[0] != modelled && data[0] != withFields {
 		return loadIndex(data, first, count)
 	}
 	w := newTextDecoder(r.workshop(), modelled, data[1:], event.MaxName)
 	defer w.release()
 	r.entries = zeroed(r.entries, count)
-	codeIndex(w, first, r.entries)
+	codeIndex(w, data[0], first, r.entries)
 	if w.failed {
 		return nil, event.ErrMalformed
 	}

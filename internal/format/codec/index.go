@@ -47,16 +47,20 @@ type indexCoder struct {
 	entityCoder
 	timeCoder
 	seenCoder
+	fieldsCoder
 }
 
 // codeIndex fills in the entries when decoding, and does not change them when encoding.
-func codeIndex(w *writer, first event.Position, entries []event.Entry) {
+func codeIndex(w *writer, format byte, first event.Position, entries []event.Entry) {
 	if len(entries) == 0 {
 		return
 	}
 	x := &indexCoder{writer: w, stamped: first != event.Position{}, kindNames: w.newClass()}
 	x.typeNames = w.newClass()
 	x.inGroup = w.newContext()
+	if format == withFields {
+		x.startFields(len(entries))
+	}
 	if !x.decoding {
 		x.plan = planIndex(entries)
 	}
@@ -79,7 +83,8 @@ func (x *indexCoder) entry(e *event.Entry) {
 		e.After = x.after(e.After, e.ID.Phone)
 	}
 	e.Time = x.time(e.Time, a)
-	k := x.kind(e.Kind)
+	kind := x.kind(e.Kind)
+	k := &x.kinds.values[kind]
 	e.Kind = k.name
 	if x.stamped {
 		e.Stamped = x.stamp(e.Stamped, a.time)
@@ -88,6 +93,9 @@ func (x *indexCoder) entry(e *event.Entry) {
 	x.entities(e, a, k)
 	e.Seen = x.seen(e, a)
 	a.begun = true
+	if x.withFields {
+		e.Fields = x.fields(e, kind)
+	}
 }
 
 // author codes an id, and returns its author with that id as the latest.
@@ -103,14 +111,16 @@ func (x *indexCoder) author(id event.ID) *author {
 	switch {
 	case isNew:
 		a.id = x.newID(id, event.PhoneID(x.bits(uint64(id.Phone), 32)))
-		a.skew = x.integer(&x.skews, x.plan.skews[id.OfBoot()])
-		a.group = x.count(&x.groups, x.plan.groups[id.Phone], maxGroups-1)
-		a.time = x.latest
 		x.spend(8)
 	case x.flag(&x.nextCounter, id.Counter == a.id.Counter+1):
 		a.id.Counter++
 	default:
 		a.id.Counter = x.counter(x.near(&x.jumps, int64(id.Counter), int64(a.id.Counter)))
+	}
+	if !a.begun { // it is new, or only an edge has named it
+		a.skew = x.integer(&x.skews, x.plan.skews[id.OfBoot()])
+		a.group = x.count(&x.groups, x.plan.groups[id.Phone], maxGroups-1)
+		a.time = x.latest
 	}
 	x.require(a.id.Counter != 0 || a.id == event.ID{})
 	return a
@@ -137,11 +147,11 @@ func (x *indexCoder) after(id event.ID, phone event.PhoneID) event.ID {
 	return id
 }
 
-func (x *indexCoder) kind(name string) *entryKind {
+func (x *indexCoder) kind(name string) symbol {
 	s, isNew := x.kinds.code(x.model, name)
 	if isNew {
 		x.kinds.values[s] = entryKind{name: x.aside(name, x.kindNames), size: 1, slots: x.newContext()}
 		x.spend(4)
 	}
-	return &x.kinds.values[s]
+	return s
 }

@@ -24,11 +24,18 @@ func (e *Entry) Append(b []byte) []byte {
 	return e.Event.Append(b)
 }
 
+// hasFields is added to an event's count of entities if its fields follow that.
+const hasFields = 64
+
 // Append adds the event's canonical bytes.
 func (e *Event) Append(b []byte) []byte {
 	b = e.After.append(e.ID.append(b))
 	b = appendBytes(binary.AppendVarint(b, e.Time), e.Kind)
-	b = binary.AppendUvarint(b, uint64(len(e.Entities)))
+	if e.Fields == "" {
+		b = binary.AppendUvarint(b, uint64(len(e.Entities)))
+	} else {
+		b = appendBytes(binary.AppendUvarint(b, uint64(len(e.Entities))|hasFields), string(e.Fields))
+	}
 	for _, entity := range e.Entities {
 		b = appendBytes(appendBytes(b, entity.Type), entity.Key)
 	}

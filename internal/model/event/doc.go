@@ -9,5 +9,6 @@
 // [Spans] is such a set. It is kept in order, with no two spans that touch, so that equal sets are equal bytes and a
 // history of millions of entries is a few spans.
 //
-// Hashes and signatures are over an entry's canonical bytes (binary.go), which therefore can never change.
+// Hashes and signatures are over an entry's canonical bytes (binary.go), which therefore can never change. Whatever an
+// event gains goes in its [Fields], such as the edges by which it names other records.
 package event

@@ -82,6 +82,7 @@ type Event struct {
 	Kind     string
 	Entities []Entity // at least one, all different
 	Seen     Seen
+	Fields   Fields `cbor:",omitempty"` // its edges, and whatever else later releases have added
 	Body     []byte // a JSON object, byte for byte; nil where only the index is held
 }
 

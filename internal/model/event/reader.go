@@ -113,13 +113,30 @@ func (r *Reader) Spans() Spans {
 	return out
 }
 
+func (r *Reader) fields() Fields {
+	f := Fields(r.take(r.uvarint(MaxFields)))
+	if f == "" || !f.Valid() {
+		r.fail()
+		return ""
+	}
+	return f
+}
+
 // Event reads one event.
 func (r *Reader) Event() (e Event) {
 	e.ID = r.id()
 	e.After = r.id()
 	e.Time = r.varint()
 	e.Kind = r.name()
-	e.Entities = make([]Entity, r.uvarint(MaxEntities))
+	entities := r.uvarint(MaxEntities | hasFields)
+	if entities&hasFields != 0 {
+		entities -= hasFields
+		e.Fields = r.fields()
+	}
+	if entities > MaxEntities {
+		r.fail()
+	}
+	e.Entities = make([]Entity, entities)
 	for i := range e.Entities {
 		e.Entities[i] = Entity{Type: r.name(), Key: r.name()}
 	}

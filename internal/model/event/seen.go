@@ -36,18 +36,22 @@ func (s Seen) Outdistances(term Term) bool {
 	return max(newer(s.All), newer(s.Essential)) >= SeenTerms
 }
 
-// Saw reports whether the author of e held other, under any of its stamps, when it wrote e. They must share an entity.
+// Saw reports whether the author of e held other when it wrote e: other is its own earlier write, or e names it by id
+// or by any of its stamps. They must share an entity.
 func (e *Event) Saw(other *Entry) bool {
 	if e.ID.Phone == other.ID.Phone && e.ID.Boot == other.ID.Boot {
 		return other.ID.Counter < e.ID.Counter
 	}
-	return other.hasStamp(func(at Position) bool {
+	return e.Fields.HasEdgeTo(other.ID) || other.hasStamp(func(at Position) bool {
 		return e.Seen.All.Has(at) || other.Essential && e.ID.Phone != 0 && e.Seen.Essential.Has(at)
 	})
 }
 
-// Postdates reports whether other is known, with no clock, to have been stamped before e was written.
+// Postdates reports whether other is known, with no clock, to have existed before e was written.
 func (e *Entry) Postdates(other *Entry) bool {
+	if e.Fields.HasEdgeTo(other.ID) {
+		return true
+	}
 	if e.ID.Phone != 0 {
 		return other.wasAt(e.Seen.reaches)
 	}

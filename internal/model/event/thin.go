@@ -13,5 +13,5 @@ const EntryWeight = 440
 // Weight is about the memory that the entry takes while its chart is folded.
 func (e *Entry) Weight() int {
 	const perSpan, perEntity = 16, 64
-	return EntryWeight + len(e.Body) + perSpan*(len(e.Seen.All)+len(e.Seen.Essential)) + perEntity*(len(e.Entities)-1)
+	return EntryWeight + len(e.Body) + len(e.Fields) + perSpan*(len(e.Seen.All)+len(e.Seen.Essential)) + perEntity*(len(e.Entities)-1)
 }

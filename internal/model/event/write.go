@@ -30,7 +30,13 @@ type Write struct {
 	// Form, if set, names one filling-in of a form. A phone records a form once, however often it is submitted.
 	Form  string
 	Basis Basis
+	// Replaces and Shown become the event's edges. Each keeps only its first MaxEdges ids.
+	Replaces []ID // the records that this one takes the place of
+	Shown    []ID // other records that the author was shown, and that bear on this one
 }
+
+// Fields returns the fields of the write's event.
+func (w Write) Fields() Fields { return Fields("").WithEdges(w.Replaces, w.Shown) }
 
 // A Basis is what an author had read before a write, which its phone puts in the event's Seen. It may be empty.
 type Basis struct {
@@ -178,11 +184,14 @@ func checkBody(body []byte) error {
 
 // Check says why a server cannot stamp the event, if it cannot.
 func (e *Event) Check() error {
-	if e.ID.Counter == 0 || e.ID.Boot>>BootBits != 0 || e.After.Boot>>BootBits != 0 {
+	if !e.ID.wellFormed() || e.After.Boot>>BootBits != 0 {
 		return errors.New("the event's id is malformed")
 	}
 	if len(e.Seen.All) > MaxSeenSpans || len(e.Seen.Essential) > MaxSeenSpans {
 		return errors.New("the event's record of what its author held is too long")
+	}
+	if err := e.Fields.checkAsWritten(); err != nil {
+		return err
 	}
 	return Write{Entities: e.Entities, Kind: e.Kind, Body: e.Body}.Check()
 }

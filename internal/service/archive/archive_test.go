@@ -59,6 +59,7 @@ func smallHistory(t *testing.T) (source, checkpoint.Checkpoint) {
 			e.Entities = append(e.Entities, event.Entity{Type: "unit", Key: "B-1"})
 			e.Counts = append(e.Counts, 200)
 			e.After = event.ID{Phone: 0xab, Boot: 5, Counter: 9}
+			e.Fields = event.Write{Replaces: []event.ID{e.After}}.Fields().With(200, "\xff")
 			e.Seen.All = event.Spans{{Term: terms[0], From: 1, To: 2}, {Term: terms[0], From: 5, To: 5}, {Term: terms[1], From: 1, To: 1}}
 		}
 		if c.Covers.Has(e.Position) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"strconv"
@@ -35,6 +36,9 @@ func appendEntry(b []byte, e *event.Entry) []byte {
 	}
 	b = jsontext.AppendSpans(append(b, `],"seen_all":`...), e.Seen.All)
 	b = jsontext.AppendSpans(append(b, `,"seen_essential":`...), e.Seen.Essential)
+	if e.Fields != "" {
+		b = append(hex.AppendEncode(append(b, `,"fields":"`...), []byte(e.Fields)), '"')
+	}
 	b = append(b, beforeBody...)
 	if e.Body == nil {
 		return append(b, "null}"...)
@@ -57,6 +61,7 @@ type entryLine struct {
 	} `json:"entities"`
 	SeenAll       [][2]event.Position `json:"seen_all"`
 	SeenEssential [][2]event.Position `json:"seen_essential"`
+	Fields        string              `json:"fields"`
 }
 
 // parseEntry takes only what appendEntry writes. Otherwise a line could show a reader something that is not hashed,
@@ -70,6 +75,8 @@ func parseEntry(line []byte) (*event.Entry, error) {
 	e := &event.Entry{Position: in.Position, Stamped: in.Stamped, Essential: in.Essential}
 	e.Event = event.Event{ID: in.ID, After: in.After, Time: in.Time, Kind: in.Kind}
 	e.Seen = event.Seen{All: spansOf(in.SeenAll), Essential: spansOf(in.SeenEssential)}
+	fields, _ := hex.DecodeString(in.Fields) // if this fails, the line differs from the one that is written below
+	e.Fields = event.Fields(fields)
 	for _, entity := range in.Entities {
 		e.Entities = append(e.Entities, entity.Entity)
 		e.Counts = append(e.Counts, entity.Count)
@@ -78,7 +85,7 @@ func parseEntry(line []byte) (*event.Entry, error) {
 	if string(body) != "null" {
 		e.Body = body
 	}
-	if len(e.Entities) == 0 || !bytes.Equal(appendEntry(nil, e), line) {
+	if len(e.Entities) == 0 || !e.Fields.Valid() || !bytes.Equal(appendEntry(nil, e), line) {
 		return nil, errNotAnEntry
 	}
 	return e, nil

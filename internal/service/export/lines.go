@@ -1,6 +1,7 @@
 package export
 
 import (
+	"encoding/hex"
 	"io"
 	"slices"
 	"strconv"
@@ -51,14 +52,9 @@ func AppendLine(b []byte, e *event.Entry, author Author) []byte {
 	b = jsontext.AppendPosition(append(b, `,"position":`...), e.Position)
 	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
 	b = appendSeen(append(b, `,"seen":`...), e.Seen)
+	b = appendFields(b, &e.Event)
 	b = strconv.AppendInt(append(b, `,"stamped":`...), e.Stamped*1000, 10)
-	if len(e.Again) > 0 {
-		b = append(b, `,"stamped_again_at":[`...)
-		for _, at := range e.Again {
-			b = append(jsontext.AppendPosition(b, at), ',')
-		}
-		b[len(b)-1] = ']'
-	}
+	b = appendList(b, "stamped_again_at", e.Again, jsontext.AppendPosition)
 	if len(e.SeenAgain) > 0 {
 		b = append(b, `,"seen_again":[`...)
 		for _, seen := range e.SeenAgain {
@@ -76,6 +72,32 @@ func AppendLine(b []byte, e *event.Entry, author Author) []byte {
 		b = append(b, `,"author_copied":true`...)
 	}
 	return append(b, "}\n"...)
+}
+
+// appendFields adds an event's edges as lists of ids, and any other fields of its author's as hexadecimal.
+func appendFields(b []byte, e *event.Event) []byte {
+	if e.Fields == "" {
+		return b
+	}
+	b = appendList(b, "replaces", e.Fields.Replaces(), jsontext.AppendID)
+	b = appendList(b, "shown", e.Fields.Shown(), jsontext.AppendID)
+	if others := e.AsWritten().Fields.WithEdges(nil, nil); others != "" {
+		b = append(hex.AppendEncode(append(b, `,"fields":"`...), []byte(others)), '"')
+	}
+	return b
+}
+
+// appendList adds a named array, unless it is empty.
+func appendList[T any](b []byte, name string, list []T, appendItem func([]byte, T) []byte) []byte {
+	if len(list) == 0 {
+		return b
+	}
+	b = append(append(append(b, `,"`...), name...), `":[`...)
+	for _, item := range list {
+		b = append(appendItem(b, item), ',')
+	}
+	b[len(b)-1] = ']'
+	return b
 }
 
 // appendSeen adds what the author had seen, by which a site that imports the line tells a conflict from a change of mind.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -112,6 +113,9 @@ func parseLine(raw lines.Line) (Line, error) {
 		Time      int64
 		Stamped   int64
 		Seen      *seen
+		Replaces  []event.ID
+		Shown     []event.ID
+		Fields    string
 		Again     []event.Position `json:"stamped_again_at"`
 		SeenAgain []seen           `json:"seen_again"`
 		Former    event.Position   `json:"formerly_at"`
@@ -127,6 +131,9 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, errors.New(`it has no "id" or no "position", so it is not from an export`)
 	}
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
+	if line.Fields, err = fieldsOf(in.Fields, in.Replaces, in.Shown); err != nil {
+		return Line{}, err
+	}
 	line.Stamped = in.Stamped / 1000
 	line.again = in.Again
 	line.seenAgain = in.SeenAgain
@@ -139,4 +146,20 @@ func parseLine(raw lines.Line) (Line, error) {
 	line.seen = *cmp.Or(in.Seen, &seen{All: everything})
 	line.seenAll = in.Seen == nil
 	return line, line.Check()
+}
+
+// fieldsOf puts an event's fields together again, byte for byte, from the parts that an export gives.
+func fieldsOf(othersInHex string, replaces, shown []event.ID) (event.Fields, error) {
+	others, err := hex.DecodeString(othersInHex)
+	if err != nil || !event.Fields(others).Valid() {
+		return "", errors.New(`"fields" is not as an export writes it`)
+	}
+	list := func(ids []event.ID) string {
+		var value []byte
+		for _, id := range ids {
+			value = event.AppendEdge(value, id)
+		}
+		return string(value)
+	}
+	return event.Fields(others).With(event.TagReplaces, list(replaces)).With(event.TagShown, list(shown)), nil
 }
