@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/docs"
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
@@ -79,7 +79,7 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	cfg.Card = docs.Card
 	cfg.Release = versionText()
 	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
-	cfg.Server.Essential = clinic.EssentialKinds
+	cfg.Server.Essential = record.EssentialKinds
 	cfg.Server.Care = cases.Care()
 	cfg.Log = newLog(cmd)
 	if o.logJSON {

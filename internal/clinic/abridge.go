@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -25,7 +26,7 @@ type abridger struct {
 	room   int            // the weight that it may keep
 	due    int            // the weight at which it next drops entries
 
-	sieved  openers
+	sieved  record.Openers
 	amended amendedIDs // these readings are all kept, and none counts among the latest
 
 	kept, weight int // of what it last returned
@@ -40,7 +41,7 @@ type abridger struct {
 	omittedAmended map[event.ID]bool
 
 	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
-	clocks  clockCheck
+	clocks  record.ClockCheck
 	checked int
 	wrong   map[event.ID]bool
 }
@@ -75,10 +76,10 @@ func (a *abridger) thin(entries []event.Entry) []event.Entry {
 
 func (a *abridger) checkClocks(entries []event.Entry) {
 	for i := a.checked; i < len(entries); i++ {
-		a.clocks.add(&entries[i], a.noteWrong)
+		a.clocks.Add(&entries[i], a.noteWrong)
 	}
 	a.checked = len(entries)
-	a.clocks.detach()
+	a.clocks.Detach()
 }
 
 func (a *abridger) noteWrong(id event.ID) {
@@ -93,7 +94,7 @@ func (a *abridger) noteWrong(id event.ID) {
 func (a *abridger) sieve(entries []event.Entry) []event.Entry {
 	kept := a.kept
 	for i := kept; i < len(entries); i++ {
-		if e := &entries[i]; a.sieved.has(i, e) || a.matters(e) {
+		if e := &entries[i]; a.sieved.Has(i, e) || a.matters(e) {
 			entries[kept] = *e
 			kept++
 		} else {
@@ -108,13 +109,13 @@ func (a *abridger) omit(e *event.Entry) {
 	if e.Body == nil {
 		a.omittedHoles++
 	}
-	if a.amended[e.ID] && NewRecord(e).movable() {
+	if a.amended[e.ID] && record.NewRecord(e).Movable() {
 		if a.omittedAmended == nil {
 			a.omittedAmended = map[event.ID]bool{}
 		}
 		a.omittedAmended[e.ID] = e.Body == nil
 	}
-	if len(a.omittedCare) <= mostNamedCare && NewRecord(e).movable() {
+	if len(a.omittedCare) <= mostNamedCare && record.NewRecord(e).Movable() {
 		a.omittedCare = append(a.omittedCare, e.ID)
 	}
 }
@@ -145,7 +146,7 @@ func (a *abridger) drop(entries []event.Entry, keep []bool) []event.Entry {
 
 // forgetClocks keeps what is known of clocks only for the entries that are left.
 func (a *abridger) forgetClocks(left []event.Entry) {
-	if len(a.wrong)+len(a.clocks.fast) == 0 {
+	if len(a.wrong)+len(a.clocks.Fast) == 0 {
 		return
 	}
 	isLeft := make(map[event.ID]bool, len(left))
@@ -153,35 +154,35 @@ func (a *abridger) forgetClocks(left []event.Entry) {
 		isLeft[left[i].ID] = true
 	}
 	maps.DeleteFunc(a.wrong, func(id event.ID, _ bool) bool { return !isLeft[id] })
-	a.clocks.fast = slices.DeleteFunc(a.clocks.fast, func(fast fastEntry) bool { return !isLeft[fast.id] })
+	a.clocks.Fast = slices.DeleteFunc(a.clocks.Fast, func(fast record.FastEntry) bool { return !isLeft[fast.ID] })
 }
 
 // matters reports whether the fold needs an entry, however old it is.
 func (a *abridger) matters(e *event.Entry) bool {
-	kind := KindOf(e.Kind)
+	kind := record.KindOf(e.Kind)
 	if a.need.Kinds != nil {
 		return slices.Contains(a.need.Kinds, kind)
 	}
-	if !Folded(a.entity) {
-		return kind == KindCorrection
+	if !record.Folded(a.entity) {
+		return kind == record.KindCorrection
 	}
-	_, known := knownKinds[kind]
-	return known && !Observation(kind) || onTwoPatients(e) || a.amended.hasReading(e)
+	_, known := record.KnownKinds[kind]
+	return known && !record.Observation(kind) || onTwoPatients(e) || a.amended.hasReading(e)
 }
 
 // onTwoPatients is true of the entries that would be counted twice if they were left out of two merged chains.
 func onTwoPatients(e *event.Entry) bool {
-	return len(e.Entities) > 1 && len((&Record{Entities: e.Entities}).patientKeys()) > 1
+	return len(e.Entities) > 1 && len((&record.Record{Entities: e.Entities}).PatientKeys()) > 1
 }
 
 // choose marks the entries to keep: those that the state rests on, and then the last lines, as far as there is room.
 func (a *abridger) choose(entries []event.Entry) []bool {
 	wanted := make([]bool, len(entries))
-	var first openers
+	var first record.Openers
 	for i := range entries {
-		wanted[i] = first.has(i, &entries[i]) || a.matters(&entries[i])
+		wanted[i] = first.Has(i, &entries[i]) || a.matters(&entries[i])
 	}
-	if a.need.Kinds == nil && TypeOf(a.entity) == PatientType {
+	if a.need.Kinds == nil && record.TypeOf(a.entity) == record.PatientType {
 		a.markReadings(entries, wanted)
 		keepAfterTies(entries, wanted)
 	}
@@ -224,10 +225,10 @@ const (
 )
 
 func rankOf(e *event.Entry) int {
-	switch kind := KindOf(e.Kind); {
-	case kind == KindAllergy || kind == KindTriage || slices.Contains(whereaboutsKinds, kind) && !slices.Contains(treatmentKinds, kind):
+	switch kind := record.KindOf(e.Kind); {
+	case kind == record.KindAllergy || kind == record.KindTriage || slices.Contains(whereaboutsKinds, kind) && !slices.Contains(treatmentKinds, kind):
 		return rankWhoAndWhere
-	case slices.Contains(EssentialKinds, kind):
+	case slices.Contains(record.EssentialKinds, kind):
 		return rankEssential
 	}
 	return rankOther
@@ -236,35 +237,35 @@ func rankOf(e *event.Entry) int {
 // markReadings marks the first set of vital signs, the latest sets, the latest that would put a death in doubt, and
 // the latest readings of each sign.
 func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
-	var records []Record
+	var records []record.Record
 	for i := range entries {
-		if e := &entries[i]; e.Body != nil && KindOf(e.Kind) == KindVitals {
-			records = append(slices.Grow(records, len(entries)-i), recordOf(e))
+		if e := &entries[i]; e.Body != nil && record.KindOf(e.Kind) == record.KindVitals {
+			records = append(slices.Grow(records, len(entries)-i), record.RecordOf(e))
 		}
 	}
 	if len(records) == 0 {
 		return
 	}
-	vitals := make(history, len(records))
+	vitals := make(record.History, len(records))
 	for i := range records {
 		vitals[i] = &records[i]
-		vitals[i].zone = a.zone
-		vitals[i].wrongClock = a.wrong[vitals[i].ID]
+		vitals[i].Zone = a.zone
+		vitals[i].WrongClock = a.wrong[vitals[i].ID]
 	}
-	marked := map[*event.Entry]bool{vitals[0].entry: true, vitals.last().entry: true}
-	vitals = knowledge{}.inCareOrder(vitals)
-	markLatest := func(has func(*Record) bool) {
+	marked := map[*event.Entry]bool{vitals[0].Entry: true, vitals.Last().Entry: true}
+	vitals = record.Knowledge{}.InCareOrder(vitals)
+	markLatest := func(has func(*record.Record) bool) {
 		for i, found := len(vitals)-1, 0; i >= 0 && found < readingsKept; i-- {
 			if !a.amended[vitals[i].ID] && has(vitals[i]) {
-				marked[vitals[i].entry] = true
+				marked[vitals[i].Entry] = true
 				found++
 			}
 		}
 	}
-	markLatest(func(*Record) bool { return true })
+	markLatest(func(*record.Record) bool { return true })
 	markLatest(Site{}.suggestsLife)
 	for _, m := range measures {
-		markLatest(func(r *Record) bool { return m.mayBeIn(r) && m.in(r) != "" })
+		markLatest(func(r *record.Record) bool { return m.mayBeIn(r) && m.in(r) != "" })
 	}
 	markSupports(vitals, marked)
 	for i := range entries {
@@ -274,18 +275,18 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 
 // markSupports marks the readings that hold the marked ones in their order of care. A reading with a slow clock stays
 // after an earlier one only because its author had seen one between them.
-func markSupports(inOrder history, marked map[*event.Entry]bool) {
+func markSupports(inOrder record.History, marked map[*event.Entry]bool) {
 	before := len(inOrder) - 1 // the nearest marked one before the reading that is in hand
 	for i, r := range slices.Backward(inOrder) {
-		for before >= 0 && (before >= i || !marked[inOrder[before].entry]) {
+		for before >= 0 && (before >= i || !marked[inOrder[before].Entry]) {
 			before--
 		}
-		if !marked[r.entry] || before < 0 || !(knowledge{}).precedes(r, inOrder[before]) {
+		if !marked[r.Entry] || before < 0 || !(record.Knowledge{}).Precedes(r, inOrder[before]) {
 			continue
 		}
 		for support := i - 1; support > before; support-- {
-			if inOrder[support].before(r) {
-				marked[inOrder[support].entry] = true
+			if inOrder[support].Before(r) {
+				marked[inOrder[support].Entry] = true
 				break
 			}
 		}

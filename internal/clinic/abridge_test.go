@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -25,7 +26,7 @@ func drawReadings(r *rand.Rand, n int) (entries []event.Entry) {
 		case 0:
 			e.Body = nil
 		case 1, 2:
-			e.Kind, e.Body = KindCorrection, fmt.Appendf(nil, `{"target":%q}`, id(r.IntN(n)))
+			e.Kind, e.Body = record.KindCorrection, fmt.Appendf(nil, `{"target":%q}`, id(r.IntN(n)))
 		}
 		entries = append(entries, e)
 	}
@@ -61,7 +62,7 @@ func TestAnAbridgedTimelineEndsAsTheWholeOneDoes(t *testing.T) {
 		for _, r := range timeline[len(timeline)-last:] {
 			lines = append(lines, fmt.Sprint(r.ID, r.Struck, r.Written()))
 		}
-		return lines, len(slices.DeleteFunc(timeline, func(r *Record) bool { return !r.Missing }))
+		return lines, len(slices.DeleteFunc(timeline, func(r *record.Record) bool { return !r.Missing }))
 	}
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -79,7 +80,7 @@ func TestAnAbridgedTimelineEndsAsTheWholeOneDoes(t *testing.T) {
 	}
 }
 
-var monitored = event.Entity{Type: PatientType, Key: "P"}
+var monitored = event.Entity{Type: record.PatientType, Key: "P"}
 
 // drawStay turns most of some readings into vital signs, a few of them rare or backdated, and the rest into other care.
 func drawStay(r *rand.Rand, n int) []event.Entry {
@@ -89,24 +90,24 @@ func drawStay(r *rand.Rand, n int) []event.Entry {
 		e.Entities = []event.Entity{monitored}
 		var body string
 		switch x := r.IntN(200); {
-		case e.Kind == KindCorrection && r.IntN(10) == 0:
+		case e.Kind == record.KindCorrection && r.IntN(10) == 0:
 			continue
 		case x < 2:
-			e.Kind, body = KindVitals, fmt.Sprintf(`{"temp":%d}`, 35+r.IntN(6))
+			e.Kind, body = record.KindVitals, fmt.Sprintf(`{"temp":%d}`, 35+r.IntN(6))
 		case x < 6:
-			e.Kind, body = KindVitals, fmt.Sprintf(`{"pulse":%d,"at":%d}`, r.IntN(200), e.Time-r.Int64N(1e8))
+			e.Kind, body = record.KindVitals, fmt.Sprintf(`{"pulse":%d,"at":%d}`, r.IntN(200), e.Time-r.Int64N(1e8))
 		case x < 7:
-			e.Kind, body = KindOrder, `{"drug":"ketamine","every_h":4}`
+			e.Kind, body = record.KindOrder, `{"drug":"ketamine","every_h":4}`
 		case x < 12:
-			e.Kind, body = KindDose, `{"drug":"ketamine"}`
+			e.Kind, body = record.KindDose, `{"drug":"ketamine"}`
 		case x < 13:
-			e.Kind, body = KindMove, fmt.Sprintf(`{"ward":%d}`, r.IntN(3))
+			e.Kind, body = record.KindMove, fmt.Sprintf(`{"ward":%d}`, r.IntN(3))
 		case x < 14:
-			e.Kind, body = KindTriage, fmt.Sprintf(`{"category":%q}`, []string{"red", "green"}[r.IntN(2)])
+			e.Kind, body = record.KindTriage, fmt.Sprintf(`{"category":%q}`, []string{"red", "green"}[r.IntN(2)])
 		case x < 50:
-			e.Kind, body = []string{KindNote, "photo"}[x%2], `{"text":"seen"}`
+			e.Kind, body = []string{record.KindNote, "photo"}[x%2], `{"text":"seen"}`
 		default:
-			e.Kind, body = KindVitals, fmt.Sprintf(`{"pulse":%d}`, r.IntN(200))
+			e.Kind, body = record.KindVitals, fmt.Sprintf(`{"pulse":%d}`, r.IntN(200))
 		}
 		if e.Body != nil {
 			e.Body = []byte(body)
@@ -131,8 +132,8 @@ func TestAnAbridgedChartFoldsToTheSameState(t *testing.T) {
 		if got, want := state(site), state(wholly(whole)); got != want {
 			t.Fatalf("seed %d: got\n%s\nwant\n%s", seed, got, want)
 		}
-		if allowance.Omitted(PatientType) < 1500 || peak > weight*3/2 {
-			t.Fatalf("seed %d: %d were left out, and the peak was %d", seed, allowance.Omitted(PatientType), peak)
+		if allowance.Omitted(record.PatientType) < 1500 || peak > weight*3/2 {
+			t.Fatalf("seed %d: %d were left out, and the peak was %d", seed, allowance.Omitted(record.PatientType), peak)
 		}
 	}
 }
@@ -141,14 +142,14 @@ func TestAChartThatCannotFitSaysSoAndKeepsItsAllergies(t *testing.T) {
 	const weight = 100_000
 	whole := drawReadings(rand.New(rand.NewPCG(1, 2)), 3000)
 	for i := range whole {
-		whole[i].Entities, whole[i].Kind, whole[i].Body = []event.Entity{monitored}, KindDose, []byte(`{"drug":"ketamine"}`)
+		whole[i].Entities, whole[i].Kind, whole[i].Body = []event.Entity{monitored}, record.KindDose, []byte(`{"drug":"ketamine"}`)
 	}
-	whole[5].Kind, whole[5].Body = KindAllergy, []byte(`{"substance":"latex"}`)
+	whole[5].Kind, whole[5].Body = record.KindAllergy, []byte(`{"substance":"latex"}`)
 	peak := 0
 	site, allowance := Site{}.Within(inPages(monitored, whole, 100, &peak), Need{Weight: weight})
 	sum, _ := site.Summary(monitored.Key)
 	if !allowance.Cut() || allowance.Enough() || peak > weight*3/2 || sum.Records != len(whole) || len(sum.Allergies) != 1 ||
-		sum.Alerts[len(sum.Alerts)-1].Kind != AlertTooLarge {
+		sum.Alerts[len(sum.Alerts)-1].Kind != record.AlertTooLarge {
 		t.Errorf("the peak was %d, for %d records and allergies %v", peak, sum.Records, sum.Allergies)
 	}
 }

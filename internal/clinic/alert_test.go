@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -112,22 +113,22 @@ func TestADisputeErrsTowardsCareUntilSettled(t *testing.T) {
 func TestLacks(t *testing.T) {
 	for _, c := range []struct {
 		missing []string
-		doubt   clinic.Doubt
+		doubt   record.Doubt
 		want    string
 	}{
-		{nil, clinic.Doubt{}, "Nothing is missing from this chart."},
-		{nil, clinic.Doubt{Unheard: -1}, "Some phones have not been heard from, and may hold more."},
-		{nil, clinic.Doubt{Unheard: 2}, "2 phones have not been heard from, and may hold more."},
-		{nil, clinic.Doubt{Offline: true, AsOf: 178 * 60_000}, "No server: this chart is as of 02:58 on 1 Jan, and may lack anything written since."},
-		{[]string{"drug_dose"}, clinic.Doubt{}, "Allergies complete. One dose by phone 41 at 02:00 on 1 Mar is missing."},
+		{nil, record.Doubt{}, "Nothing is missing from this chart."},
+		{nil, record.Doubt{Unheard: -1}, "Some phones have not been heard from, and may hold more."},
+		{nil, record.Doubt{Unheard: 2}, "2 phones have not been heard from, and may hold more."},
+		{nil, record.Doubt{Offline: true, AsOf: 178 * 60_000}, "No server: this chart is as of 02:58 on 1 Jan, and may lack anything written since."},
+		{[]string{"drug_dose"}, record.Doubt{}, "Allergies complete. One dose by phone 41 at 02:00 on 1 Mar is missing."},
 		{
 			[]string{"vitals", "allergy", "vitals", "x"},
-			clinic.Doubt{},
+			record.Doubt{},
 			"Allergies may be incomplete. 1 allergy, 2 sets of vitals and 1 record are missing, the latest from 02:03 on 1 Mar.",
 		},
 		{
 			[]string{"note"},
-			clinic.Doubt{Gaps: true},
+			record.Doubt{Gaps: true},
 			"Allergies may be incomplete. One note by phone 41 at 02:00 on 1 Mar is missing. Some records have not been found, and they may belong to this chart.",
 		},
 	} {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -22,8 +24,8 @@ var substanceFields = []string{
 	"reaction.0.substance", "reaction.0.substance.coding.#(display).display",
 }
 
-// Allergy reads an allergy event. One in a shape that is not understood is still shown, as a prompt to look.
-func (r *Record) Allergy() Allergy {
+// AllergyOf reads an allergy event. One in a shape that is not understood is still shown, as a prompt to look.
+func AllergyOf(r *record.Record) Allergy {
 	return Allergy{
 		ID:        r.ID,
 		Substance: cmp.Or(r.Field(substanceFields...), "unspecified (see the chart)"),
@@ -39,18 +41,18 @@ var allergyFields = []string{"allergies", "allergy"}
 var noAllergy = []string{"", "-", "no", "none", "nil", "false", "nka", "nkda", "none known", "no known allergies", "unknown", "n/a",
 	"nk", "no known allergy", "no known drug allergy", "no known drug allergies"}
 
-// Allergies gives those that a record states: an allergy's own, or the ones that a registration lists.
-func (r *Record) Allergies() (found []Allergy) {
+// AllergiesOf gives those that a record states: an allergy's own, or the ones that a registration lists.
+func AllergiesOf(r *record.Record) (found []Allergy) {
 	switch r.Kind {
-	case KindAllergy:
-		if !r.allergyWithdrawn() {
-			return []Allergy{r.Allergy()}
+	case record.KindAllergy:
+		if !allergyWithdrawn(r) {
+			return []Allergy{AllergyOf(r)}
 		}
-	case KindRegister:
+	case record.KindRegister:
 		for _, field := range allergyFields {
-			for _, item := range r.get(field).Array() {
-				substance := cmp.Or(text(item), text(item.Get("substance")), asWritten(item))
-				if !slices.Contains(noAllergy, strings.TrimSuffix(Fold(substance), ".")) {
+			for _, item := range r.Get(field).Array() {
+				substance := cmp.Or(record.Text(item), record.Text(item.Get("substance")), record.AsWritten(item))
+				if !slices.Contains(noAllergy, strings.TrimSuffix(words.Fold(substance), ".")) {
 					found = append(found, Allergy{ID: r.ID, Substance: substance})
 				}
 			}
@@ -59,10 +61,10 @@ func (r *Record) Allergies() (found []Allergy) {
 	return found
 }
 
-func (h history) allergies() []Allergy {
+func allergiesIn(h record.History) []Allergy {
 	all := []Allergy{}
-	for _, r := range h.of(KindAllergy, KindRegister) {
-		all = append(all, r.Allergies()...)
+	for _, r := range h.Of(record.KindAllergy, record.KindRegister) {
+		all = append(all, AllergiesOf(r)...)
 	}
 	return all
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -37,9 +38,9 @@ func (s Site) Within(read event.ChartReader, need Need) (Site, *Allowance) {
 	if need.Weight == 0 {
 		need.Weight = foldWeight
 	}
-	s.allowance = &Allowance{need: need, read: read, zone: s.Zone}
-	s.Read = s.allowance.take
-	return s, s.allowance
+	s.Abridged = &Allowance{need: need, read: read, zone: s.Zone}
+	s.Read = s.allowance().take
+	return s, s.allowance()
 }
 
 func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
@@ -47,7 +48,7 @@ func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
 	chain.zone = a.zone
 	chain.amended = a.amended
 	if slices.Contains(a.dosed, entity) {
-		chain.need.Kinds = append(slices.Clone(a.need.Kinds), KindDose)
+		chain.need.Kinds = append(slices.Clone(a.need.Kinds), record.KindDose)
 	}
 	entries, err := a.read(entity, chain.thin)
 	weight := 0
@@ -87,7 +88,7 @@ func (a *Allowance) anyChain(test func(*abridger) bool) bool {
 // Omitted is how many entries were left out of the chains of one type.
 func (a *Allowance) Omitted(entityType string) (n int) {
 	for entity, chain := range a.abridged {
-		if TypeOf(entity) == entityType {
+		if record.TypeOf(entity) == entityType {
 			n += chain.omitted
 		}
 	}
@@ -111,7 +112,7 @@ func (a *Allowance) countOmitted(p person, sum *Summary) {
 		return
 	}
 	own := p.family.wearer(p.survivor)
-	moved := p.family.all.moves()
+	moved := p.family.all.Moves()
 	for _, entity := range p.family.chains {
 		chain := a.abridged[entity]
 		if chain == nil {
@@ -134,12 +135,16 @@ func (a *Allowance) countOmitted(p person, sum *Summary) {
 	}
 }
 
-// tooLarge raises a chart that could not be folded in full. Acknowledging it would not make the chart right.
-func (in *inbox) tooLarge() {
-	if in.cutShort || in.site.allowance.Cut() {
-		alert := Alert{ID: AlertTooLarge, Kind: AlertTooLarge, Entity: in.entity, Events: []event.ID{}, Remedy: "Read it in an export."}
-		in.add(alert, func() string {
-			return "This chart is too large to sum up in full. Anything shown of it may be wrong or incomplete."
-		})
+// WrongClocks implements record.Abridgement.
+func (a *Allowance) WrongClocks(entity event.Entity) (map[event.ID]bool, bool) {
+	if chain := a.chain(entity); chain != nil {
+		return chain.wrong, true
 	}
+	return nil, false
+}
+
+// allowance is nil unless the site came from Within.
+func (s Site) allowance() *Allowance {
+	a, _ := s.Abridged.(*Allowance)
+	return a
 }

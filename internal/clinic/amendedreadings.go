@@ -1,6 +1,9 @@
 package clinic
 
-import "lifeboat/internal/model/event"
+import (
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
 
 // A chain is thinned before the corrections and splits that follow its readings have been read. If those take away
 // many of the readings that were kept, or give another patient one that was not, the family is read once more.
@@ -8,11 +11,13 @@ import "lifeboat/internal/model/event"
 // amendedIDs are the records that a family's corrections and splits name.
 type amendedIDs map[event.ID]bool
 
-func (a amendedIDs) hasReading(e *event.Entry) bool { return a[e.ID] && KindOf(e.Kind) == KindVitals }
+func (a amendedIDs) hasReading(e *event.Entry) bool {
+	return a[e.ID] && record.KindOf(e.Kind) == record.KindVitals
+}
 
-func (a amendedIDs) readingsIn(h history) (n int) {
+func (a amendedIDs) readingsIn(h record.History) (n int) {
 	for _, r := range h {
-		if a.hasReading(r.entry) {
+		if a.hasReading(r.Entry) {
 			n++
 		}
 	}
@@ -21,7 +26,7 @@ func (a amendedIDs) readingsIn(h history) (n int) {
 
 // family reads a patient's chains, and every chain that a merge or a split ties to them, even one that was undone.
 func (s Site) family(key string) (*family, error) {
-	a := s.allowance
+	a := s.allowance()
 	if a == nil {
 		return s.readFamily(key)
 	}
@@ -34,7 +39,7 @@ func (s Site) family(key string) (*family, error) {
 		if !a.wantDosesOfTags(f) {
 			return f, nil
 		}
-	} else if named, lacksMoved := f.all.amended(); lacksMoved || named.readingsIn(f.all) > readingsKept/2 {
+	} else if named, lacksMoved := amendedIn(f.all); lacksMoved || named.readingsIn(f.all) > readingsKept/2 {
 		a.amended = named
 	} else {
 		return f, nil
@@ -46,16 +51,16 @@ func (s Site) family(key string) (*family, error) {
 	return s.readFamily(key)
 }
 
-// amended gives what a history's corrections and splits name, and whether it lacks any record that a split names.
-func (h history) amended() (named amendedIDs, lacksMoved bool) {
+// amendedIn gives what a history's corrections and splits name, and whether it lacks any record that a split names.
+func amendedIn(h record.History) (named amendedIDs, lacksMoved bool) {
 	named = amendedIDs{}
-	lacked := h.moves()
+	lacked := h.Moves()
 	for id := range lacked {
 		named[id] = true
 	}
 	for _, r := range h {
 		delete(lacked, r.ID)
-		if r.Kind == KindCorrection {
+		if r.Kind == record.KindCorrection {
 			named[r.Ref("target")] = true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -57,7 +58,7 @@ func TestALongChartShowsTheReadingsThatItsWholeHistoryDoes(t *testing.T) {
 			want, _ := clinic.Site{Read: s.Read}.Patient(key)
 			what := fmt.Sprintf("%s, when %s", key, name)
 			equal(t, what, []any{got.Signs, alertKinds(got), got.Records}, []any{want.Signs, alertKinds(want), want.Records})
-			equal(t, what+": abridged", allowance.Omitted(clinic.PatientType) > 0, key == "P" || len(want.Chains) > 1)
+			equal(t, what+": abridged", allowance.Omitted(record.PatientType) > 0, key == "P" || len(want.Chains) > 1)
 		}
 	}
 }
@@ -67,5 +68,5 @@ func TestAChartSaysSoIfItHasNoRoomForTheReadingsThatWereMoved(t *testing.T) {
 	splitOff(s, "P Q", monitor(s, "P", 3000, 60, 1)[1000:]...)
 	site, _ := clinic.Site{}.Within(s.Thin, clinic.Need{Weight: 500_000})
 	p, _ := site.Patient("P")
-	equal(t, "too large", slices.Contains(alertKinds(p), clinic.AlertTooLarge), true)
+	equal(t, "too large", slices.Contains(alertKinds(p), record.AlertTooLarge), true)
 }

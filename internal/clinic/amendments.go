@@ -5,12 +5,13 @@ import (
 	"maps"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // AmendingKinds are the records that change what else counts on a chart, or that say which key stands for it.
 // Stops and acknowledgements are among them, since a split takes a correction only where its target goes.
-var AmendingKinds = append([]string{KindCorrection, KindMerge, KindSplit, KindRegister, KindOrder, KindAcknowledge}, custodyKinds...)
+var AmendingKinds = append([]string{record.KindCorrection, record.KindMerge, record.KindSplit, record.KindRegister, record.KindOrder, record.KindAcknowledge}, record.CustodyKinds...)
 
 // Amendments says what counts on the charts that are folded together: a family, a donation, or one chart of any other
 // type. It is for a reader of the whole history, who has each record and cannot keep the charts.
@@ -32,7 +33,7 @@ type amended struct {
 
 // Meant is an entity with its type as it was meant.
 func Meant(entity event.Entity) event.Entity {
-	return event.Entity{Type: TypeOf(entity), Key: entity.Key}
+	return event.Entity{Type: record.TypeOf(entity), Key: entity.Key}
 }
 
 // Amendments folds an entity's chart and those that must be read with it. It needs only their records of AmendingKinds.
@@ -44,28 +45,28 @@ func (s Site) Amendments(entity event.Entity) (*Amendments, error) {
 // amendments gives a patient's family too.
 func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err error) {
 	a = &Amendments{charts: map[event.Entity]*amended{}, zone: s.Zone}
-	switch TypeOf(entity) {
-	case PatientType:
+	switch record.TypeOf(entity) {
+	case record.PatientType:
 		f, err = s.family(entity.Key)
 		if err == nil {
 			a.addFamily(f)
 			a.addChains(s, f.read)
 		}
-	case UnitType:
+	case record.UnitType:
 		var d donation
 		d, err = s.donation(entity.Key)
 		for _, b := range d {
-			chart := &amended{key: b.key, struck: b.chains.together().struck()}
+			chart := &amended{key: b.key, struck: b.chains.Together().Struck()}
 			for label := range b.chains {
 				a.charts[Meant(label)] = chart
 			}
 			a.addChains(s, b.chains)
 		}
 	default:
-		var h history
-		h, err = s.read(entity)
-		a.charts[entity] = &amended{key: entity.Key, struck: h.struck()}
-		a.addChains(s, chains{entity: h})
+		var h record.History
+		h, err = record.Site(s).ReadChain(entity)
+		a.charts[entity] = &amended{key: entity.Key, struck: h.Struck()}
+		a.addChains(s, record.Chains{entity: h})
 	}
 	return a, f, err
 }
@@ -73,9 +74,9 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 func (a *Amendments) addFamily(f *family) {
 	charts := map[*person]*amended{}
 	for _, p := range f.people {
-		charts[p] = &amended{key: p.survivor, struck: p.struck()}
-		for _, r := range p.history {
-			if r.Kind == KindMerge || r.Kind == KindSplit { // either side can undo these, and undo that
+		charts[p] = &amended{key: p.survivor, struck: p.Struck()}
+		for _, r := range p.History {
+			if r.Kind == record.KindMerge || r.Kind == record.KindSplit { // either side can undo these, and undo that
 				charts[p].struck[r.ID] = r.Struck
 			}
 		}
@@ -83,22 +84,22 @@ func (a *Amendments) addFamily(f *family) {
 	for _, entity := range f.chains {
 		a.charts[Meant(entity)] = charts[f.wearer(entity.Key)]
 	}
-	a.moved = f.all.moves()
+	a.moved = f.all.Moves()
 	a.followed = map[event.ID]string{}
 	for _, r := range f.all {
-		if r.refiled != "" {
-			a.followed[r.ID] = r.refiled
+		if r.Refiled != "" {
+			a.followed[r.ID] = r.Refiled
 		}
 	}
 }
 
-func (a *Amendments) addChains(s Site, read chains) {
-	for _, entity := range read.entities() {
+func (a *Amendments) addChains(s Site, read record.Chains) {
+	for _, entity := range read.Entities() {
 		if len(read[entity]) == 0 {
 			continue
 		}
 		a.Chains = append(a.Chains, entity)
-		if wrong := s.wrongClocks(entity, read[entity]); len(a.wrong) == 0 {
+		if wrong := record.Site(s).WrongClocks(entity, read[entity]); len(a.wrong) == 0 {
 			a.wrong = wrong
 		} else {
 			maps.Copy(a.wrong, wrong)
@@ -118,7 +119,7 @@ func (a *Amendments) Size() int {
 // Home is the entity whose amendments apply to an entry: its first patient or, with none, its first entity.
 func Home(e *event.Entry) event.Entity {
 	for _, entity := range e.Entities {
-		if TypeOf(entity) == PatientType {
+		if record.TypeOf(entity) == record.PatientType {
 			return entity
 		}
 	}
@@ -127,19 +128,19 @@ func Home(e *event.Entry) event.Entity {
 
 // Record gives an entry as the chart of its Home has it: struck or not, at its true time, and on the patient that a
 // split gave it to.
-func (a *Amendments) Record(e *event.Entry) *Record {
-	r := NewRecord(e)
-	r.zone = a.zone
-	r.wrongClock = a.wrong[e.ID]
+func (a *Amendments) Record(e *event.Entry) *record.Record {
+	r := record.NewRecord(e)
+	r.Zone = a.zone
+	r.WrongClock = a.wrong[e.ID]
 	switch {
 	case len(a.moved)+len(a.followed) == 0:
-	case r.movable():
-		r.refileTo(a.moved[r.ID])
+	case r.Movable():
+		r.RefileTo(a.moved[r.ID])
 	default:
-		r.refileTo(a.followed[r.ID])
+		r.RefileTo(a.followed[r.ID])
 	}
 	on := Meant(Home(e))
-	on.Key = cmp.Or(r.refiled, on.Key)
+	on.Key = cmp.Or(r.Refiled, on.Key)
 	r.Struck = a.charts[on] != nil && a.charts[on].struck[r.ID]
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strconv"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,14 +17,14 @@ func Bare(e *event.Entry) []byte {
 	if e.Body == nil {
 		return nil
 	}
-	r := NewRecord(e)
+	r := record.NewRecord(e)
 	fields := map[string]json.RawMessage{}
 	for _, name := range bareFields {
-		if v := r.get(name); v.Exists() && json.Valid([]byte(v.Raw)) {
+		if v := r.Get(name); v.Exists() && json.Valid([]byte(v.Raw)) {
 			fields[name] = json.RawMessage(v.Raw)
 		}
 	}
-	if at, stated := r.statedTime(); stated {
+	if at, stated := r.StatedTime(); stated {
 		fields["at"] = strconv.AppendInt(nil, at, 10)
 	}
 	body, _ := json.Marshal(fields) // each is valid

@@ -3,46 +3,51 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // RelatedKinds groups the kinds whose records can raise an alert if one is written without another.
 var RelatedKinds = [][]string{
-	{KindTriage, KindMove, KindDischarge, KindRegister, KindMerge, KindSplit},
-	{KindAllergy, KindOrder, KindDose, KindAcknowledge},
-	custodyKinds,
+	{record.KindTriage, record.KindMove, record.KindDischarge, record.KindRegister, record.KindMerge, record.KindSplit},
+	{record.KindAllergy, record.KindOrder, record.KindDose, record.KindAcknowledge},
+	record.CustodyKinds,
 }
 
 // TyingKinds are those that put any write in doubt whose author had not seen them, or had seen one and not its undoing.
-var TyingKinds = []string{KindMerge, KindSplit, KindCorrection}
+var TyingKinds = []string{record.KindMerge, record.KindSplit, record.KindCorrection}
 
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
-var weighedAgainst = map[string]func(knowledge, person) history{
-	KindTriage:      func(k knowledge, p person) history { return k.unreplaced(p.triages()) },
-	KindMove:        places,
-	KindDischarge:   places,
-	KindRegister:    func(k knowledge, p person) history { return append(p.of(KindRegister), places(k, p)...) },
-	KindSplit:       divided,
-	KindOrder:       drugs,
-	KindAllergy:     drugs,
-	KindDose:        drugs,
-	KindAcknowledge: func(k knowledge, p person) history { return k.late(p.history).of(KindDose) },
+var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
+	record.KindTriage:    func(k record.Knowledge, p person) record.History { return k.Unreplaced(p.triages()) },
+	record.KindMove:      places,
+	record.KindDischarge: places,
+	record.KindRegister: func(k record.Knowledge, p person) record.History {
+		return append(p.Of(record.KindRegister), places(k, p)...)
+	},
+	record.KindSplit:   divided,
+	record.KindOrder:   drugs,
+	record.KindAllergy: drugs,
+	record.KindDose:    drugs,
+	record.KindAcknowledge: func(k record.Knowledge, p person) record.History {
+		return lateRecords(k, p.History).Of(record.KindDose)
+	},
 }
 
-func places(k knowledge, p person) history {
+func places(k record.Knowledge, p person) record.History {
 	w := p.passage()
-	return slices.Concat(w.rearrivals.arrivals(), k.unreplaced(w.changes), w.doubtful)
+	return slices.Concat(w.rearrivals.arrivals(), k.Unreplaced(w.changes), w.doubtful)
 }
 
-func drugs(_ knowledge, p person) history {
-	return slices.Concat(p.of(KindDose), p.drugChart().open(), p.of(KindAllergy))
+func drugs(_ record.Knowledge, p person) record.History {
+	return slices.Concat(p.Of(record.KindDose), p.drugChart().open(), p.Of(record.KindAllergy))
 }
 
 // divided gives all of a chart, since a split doubts whatever it had not seen. What would do most harm in doubt comes last.
-func divided(_ knowledge, p person) history {
-	others := slices.DeleteFunc(slices.Clone(p.history), func(r *Record) bool { return Observation(r.Kind) })
-	records := slices.Concat(p.history, others, p.of(KindRegister, KindAllergy))
+func divided(_ record.Knowledge, p person) record.History {
+	others := slices.DeleteFunc(slices.Clone(p.History), func(r *record.Record) bool { return record.Observation(r.Kind) })
+	records := slices.Concat(p.History, others, p.Of(record.KindRegister, record.KindAllergy))
 	for _, d := range p.doubts() {
 		if d.holder.survivor == p.survivor {
 			records = append(records, d.records...)
@@ -54,9 +59,9 @@ func divided(_ knowledge, p person) history {
 // ownChains are those that a patient's care was written on. Their family may have other people's too.
 func (p person) ownChains() []event.Entity {
 	written := map[string]bool{}
-	for _, r := range p.history {
-		if r.movable() {
-			written[r.writtenKey(PatientType)] = true
+	for _, r := range p.History {
+		if r.Movable() {
+			written[r.WrittenKey(record.PatientType)] = true
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(p.family.chains), func(chain event.Entity) bool { return !written[chain.Key] })
@@ -65,37 +70,37 @@ func (p person) ownChains() []event.Entity {
 // Basis gives the records that a new write replaces or is weighed against. Whoever shows a chart to staff puts it in
 // their writes, so that those settle a dispute of any age, and none that was not shown.
 func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
-	var records history // the most important last
-	kind := KindOf(w.Kind)
+	var records record.History // the most important last
+	kind := record.KindOf(w.Kind)
 	for i, entity := range w.Entities {
 		switch pick := weighedAgainst[kind]; {
-		case TypeOf(entity) == PatientType:
+		case record.TypeOf(entity) == record.PatientType:
 			p, err := s.person(entity.Key)
 			if err != nil {
 				return basis, err
 			}
 			switch {
-			case pick == nil || kind == KindSplit && i > 0:
-			case kind == KindSplit:
+			case pick == nil || kind == record.KindSplit && i > 0:
+			case kind == record.KindSplit:
 				records = append(records, pick(p.knowledge(), p)...)
 				basis.Charts = p.ownChains()
 			default:
 				records = append(records, pick(p.knowledge(), p)...)
 				basis.Charts = append(basis.Charts, p.family.chains...)
 			}
-			records = append(records, p.of(KindMerge, KindSplit)...) // any write is doubted that had not seen those
-		case TypeOf(entity) == UnitType && slices.Contains(custodyKinds, kind):
+			records = append(records, p.Of(record.KindMerge, record.KindSplit)...) // any write is doubted that had not seen those
+		case record.TypeOf(entity) == record.UnitType && slices.Contains(record.CustodyKinds, kind):
 			d, err := s.donation(entity.Key)
 			if err != nil {
 				return basis, err
 			}
-			if kind == KindBloodReceive { // the form asks whether this is one of those
-				for _, other := range head(d, leastReach) {
-					records = append(records, head(other.own.of(KindBloodReceive), 1)...)
+			if kind == record.KindBloodReceive { // the form asks whether this is one of those
+				for _, other := range record.Head(d, record.LeastReach) {
+					records = append(records, record.Head(other.own.Of(record.KindBloodReceive), 1)...)
 				}
 			}
-			h := d.holding(entity.Key).chains.together()
-			records = slices.Concat(records, standingReceipts(h), knowledge{}.unreplaced(h.of(custodyKinds...)))
+			h := d.holding(entity.Key).chains.Together()
+			records = slices.Concat(records, standingReceipts(h), record.Knowledge{}.Unreplaced(h.Of(record.CustodyKinds...)))
 		}
 	}
 	for _, r := range slices.Backward(records) {

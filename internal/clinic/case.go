@@ -3,18 +3,19 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // CaseKinds are the records that a Case rests on, apart from its Timeline.
-var CaseKinds = slices.Concat(whereaboutsKinds, []string{KindAllergy})
+var CaseKinds = slices.Concat(whereaboutsKinds, []string{record.KindAllergy})
 
 // A Case is one patient, as a list of many patients needs them. It rests on no blood unit's chart.
 type Case struct {
 	// Summary has nothing about drugs, and its alerts have no texts.
 	Summary
 	Stays    []Stay
-	Timeline []*Record
+	Timeline []*record.Record
 }
 
 // Cases folds a key's patient, and everyone whose chart must be read with theirs. It also gives the chains that it read.
@@ -24,7 +25,7 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 		return nil, nil, err
 	}
 	for _, p := range f.people {
-		if len(p.history) > 0 {
+		if len(p.History) > 0 {
 			cases = append(cases, s.caseOf(*p))
 		}
 	}
@@ -33,18 +34,18 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 
 func (s Site) caseOf(p person) Case {
 	sum, in := s.stayOf(p)
-	k := p.passage().knowledge
+	k := p.passage().Knowledge
 	sum.Allergies = p.allergies()
-	sum.Triage = in.triage(k, p.triages())
-	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(k, p.groupings())
+	sum.Triage = triage(in, k, p.triages())
+	sum.BloodGroup, sum.GroupWithheld = bloodGroup(in, k, groupingsOf(p.History))
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 	}
-	in.unsorted(p, &sum)
-	return Case{Summary: sum, Stays: p.stays(), Timeline: p.history}
+	unsorted(in, p, &sum)
+	return Case{Summary: sum, Stays: p.stays(), Timeline: p.History}
 }
 
 // Wears reports whether a wristband, in any spelling, is one of the patient's.
 func (c Case) Wears(key string) bool {
-	return slices.ContainsFunc(c.Keys, func(own string) bool { return KeyOf(own) == KeyOf(key) })
+	return slices.ContainsFunc(c.Keys, func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
 }

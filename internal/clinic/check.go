@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,7 +18,7 @@ type Check struct {
 // UnitKey gives the key that a label names. See UnitKeyOf.
 func (s Site) UnitKey(number, productCode string) (string, error) {
 	return UnitKeyOf(number, productCode, func(key string) bool {
-		return s.Kin != nil && len(s.Kin(event.Entity{Type: UnitType, Key: key})) > 0
+		return s.Kin != nil && len(s.Kin(event.Entity{Type: record.UnitType, Key: key})) > 0
 	})
 }
 
@@ -75,7 +77,7 @@ func (s Site) CheckReceipt(key, product string) (Check, error) {
 		switch {
 		case !b.received():
 		case own == b.label || sameProduct && (!own.whole() || !b.whole()):
-			check.Warnings = append(check.Warnings, joined(" ", b.inWords()+" was received already, and this would change that unit.",
+			check.Warnings = append(check.Warnings, words.Joined(" ", b.inWords()+" was received already, and this would change that unit.",
 				s.unit(b).used(), "For another product of the same donation, give its whole product code."))
 		case product != "" && product == b.contents.Product:
 			check.Warnings = append(check.Warnings, b.inWords()+" is of the same donation and product. Be sure that this is another bag.")

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // Limits are a site's rules on how long blood may be out of the cold store.
@@ -46,8 +49,8 @@ func (u *Unit) Cautions(now int64, limits Limits) []string {
 	warn(u.UnreadExpires != "", "This unit's expiry ("+u.UnreadExpires+") was not understood, so it may have expired. Check its label.")
 	warn(u.untimed, "A time in this unit's chart was not understood, so it may have been out of the cold store for too long.")
 	warn(u.LongestOut > limits.Return.Milliseconds(),
-		"This unit was out for over "+minutes(limits.Return)+" before it went back to stock.")
-	warn(u.Fate == FateOut && u.outFor(now) > limits.Transfuse, "This unit has been out of the cold store for over "+minutes(limits.Transfuse)+".")
+		"This unit was out for over "+words.Minutes(limits.Return)+" before it went back to stock.")
+	warn(u.Fate == FateOut && u.outFor(now) > limits.Transfuse, "This unit has been out of the cold store for over "+words.Minutes(limits.Transfuse)+".")
 	return warnings
 }
 
@@ -55,7 +58,7 @@ func (u *Unit) Cautions(now int64, limits Limits) []string {
 func (u *Unit) used() string {
 	switch u.Fate {
 	case FateTransfused:
-		return "This unit is already recorded as given" + around(" to ", strings.Join(u.Patients, " and "), "") + "."
+		return "This unit is already recorded as given" + words.Around(" to ", strings.Join(u.Patients, " and "), "") + "."
 	case FateDiscarded:
 		return "This unit was discarded."
 	}
@@ -66,7 +69,7 @@ func (u *Unit) used() string {
 func (u *Unit) ReturnWarnings(now int64, limits Limits) []string {
 	warnings := u.Cautions(now, limits)
 	if out := u.outFor(now); u.Fate == FateOut && out > limits.Return && out <= limits.Transfuse {
-		warnings = append(warnings, "This unit has been out for over "+minutes(limits.Return)+", so it should not go back to stock.")
+		warnings = append(warnings, "This unit has been out for over "+words.Minutes(limits.Return)+", so it should not go back to stock.")
 	}
 	return warnings
 }
@@ -84,11 +87,11 @@ func (u *Unit) Available(now int64, limits Limits) bool {
 }
 
 // Contents gives words such as "O- red cells".
-func (u *Unit) Contents() string { return joined(" ", u.Group, spaced(u.Product)) }
+func (u *Unit) Contents() string { return words.Joined(" ", u.Group, words.Spaced(u.Product)) }
 
 // productOf reads a receipt's product. One that is listed may be in any case, with spaces or hyphens between its words.
-func productOf(r *Record) string {
-	written := cmp.Or(r.Field("product"), asWritten(r.get("product")))
+func productOf(r *record.Record) string {
+	written := cmp.Or(r.Field("product"), record.AsWritten(r.Get("product")))
 	words := strings.Fields(strings.ReplaceAll(strings.ToLower(written), "-", " "))
 	if name := strings.Join(words, "_"); slices.Contains(products, name) {
 		return name
@@ -99,9 +102,9 @@ func productOf(r *Record) string {
 // mismatch says why the unit's group may not suit the patient's, or nothing if it does.
 func (u *Unit) mismatch(patientGroup string) string {
 	switch {
-	case isUnknown(u.Group):
+	case words.IsUnknown(u.Group):
 		return "This unit's group is not recorded. Check its label."
-	case isUnknown(patientGroup) && IsBloodGroup(u.Group) && !u.suitsEveryone():
+	case words.IsUnknown(patientGroup) && IsBloodGroup(u.Group) && !u.suitsEveryone():
 		return "The patient's group is not known. Only O negative red cells and AB plasma suit everyone."
 	}
 	return u.clash(patientGroup)
@@ -127,7 +130,7 @@ func (u *Unit) clash(patientGroup string) string {
 	case !unitKnown || !patientKnown:
 		return ""
 	case cells && unit.antigens&^patient.antigens != 0, plasma && patient.antigens&^unit.antigens != 0:
-		return "Not compatible: the unit is " + u.Group + " " + spaced(cmp.Or(u.Product, "red cells")) + " and the patient is " + patientGroup + "."
+		return "Not compatible: the unit is " + u.Group + " " + words.Spaced(cmp.Or(u.Product, "red cells")) + " and the patient is " + patientGroup + "."
 	case u.Product != "plasma" && !unit.negative && !patient.positive:
 		return "RhD: the unit is " + u.Group + " and the patient is " + patientGroup + ". Give RhD negative if there is any."
 	}

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -264,7 +265,7 @@ func TestTimesAreReadAsMeant(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "P", "note", `{"at":%s}`, at)
-		got, _ := clinic.NewRecord(&s.Entries[0]).Moment("at")
+		got, _ := record.NewRecord(&s.Entries[0]).Moment("at")
 		equal(t, at, got, want)
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // OutcomeDied is what a Summary's Discharged says of any death, however its record puts that.
@@ -13,7 +16,7 @@ const OutcomeDied = "died"
 // The words for a death, and for where the dead are taken, as Fold gives them.
 var (
 	deathWords = []string{OutcomeDied, "dead", "death", "deceased", "expired", "decede", "decedee", "deces", "fallecido", "fallecida", "muerto", "muerta",
-		"mort", "morte", "doa", Fold("متوفى"), Fold("متوفاة"), Fold("وفاة")}
+		"mort", "morte", "doa", words.Fold("متوفى"), words.Fold("متوفاة"), words.Fold("وفاة")}
 	mortuaryWords = []string{"mortuar", "morgue", "مشرح"}
 )
 
@@ -28,8 +31,8 @@ var (
 var sentenceEnd = regexp.MustCompile(`(\.) |\pL\pL(\.)\pL`)
 
 // Died reports whether the record is of a death. Only correcting it undoes that.
-func (r *Record) Died() bool {
-	return r.Kind == KindDischarge && saysDied(Fold(r.Field("outcome")))
+func Died(r *record.Record) bool {
+	return r.Kind == record.KindDischarge && saysDied(words.Fold(r.Field("outcome")))
 }
 
 // saysDied reports whether an outcome starts with a word for a death, and does not go on as "Deceased: no" or "Dead bowel" do.
@@ -56,80 +59,80 @@ func saysDied(outcome string) bool {
 	return !slices.Contains(denials, answer) && (!onForm || answer != "unknown")
 }
 
-// Outcome is how a discharge says that a stay ended.
-func (r *Record) Outcome() string {
-	if r.Died() {
+// OutcomeOf is how a discharge says that a stay ended.
+func OutcomeOf(r *record.Record) string {
+	if Died(r) {
 		return OutcomeDied
 	}
 	return cmp.Or(r.Field("outcome"), "discharged")
 }
 
 // afterDeath raises the last record that suggests that a dead patient is alive. Each ward that one names is told.
-func (in *inbox) afterDeath(p person, sum *Summary) {
+func afterDeath(in *record.Inbox, p person, sum *Summary) {
 	w := p.passage()
 	if w.death == nil {
 		return
 	}
 	signs := w.openElsewhere()
-	for _, r := range p.history {
-		if r.stands() && in.site.suggestsLife(r) && w.followsDeath(r) {
+	for _, r := range p.History {
+		if r.Stands() && Site(in.Site).suggestsLife(r) && w.followsDeath(r) {
 			signs = append(signs, r)
 		}
 	}
 	if len(signs) == 0 {
 		return
 	}
-	in.raise(AlertDeath, "This patient is recorded as dead, and another record suggests that they are alive. If they are, correct the death",
-		history{w.death, signs.last()}, (*Record).Describe)
-	wards := signs.of(KindRegister, KindMove).values(func(r *Record) string { return r.Field("ward") })
+	in.Raise(record.AlertDeath, "This patient is recorded as dead, and another record suggests that they are alive. If they are, correct the death",
+		record.History{w.death, signs.Last()}, Describe)
+	wards := signs.Of(record.KindRegister, record.KindMove).Values(func(r *record.Record) string { return r.Field("ward") })
 	sum.Claimed = slices.DeleteFunc(wards, func(ward string) bool { return ward == "" })
 }
 
 // followsDeath is false of what the death's author had seen, which is often typed after the time that the death gives.
-func (w *passage) followsDeath(r *Record) bool {
-	at := r.careTime()
-	if r.notBefore != 0 { // it was held back behind a discharge
+func (w *passage) followsDeath(r *record.Record) bool {
+	at := r.CareTime()
+	if r.NotBefore != 0 { // it was held back behind a discharge
 		at = r.At()
 	}
-	return !r.doneEarlier() && w.wroteAfter(r, w.death) || at > w.death.At() && !w.wroteAfter(w.death, r)
+	return !r.DoneEarlier() && w.WroteAfter(r, w.death) || at > w.death.At() && !w.WroteAfter(w.death, r)
 }
 
 // openElsewhere gives the last change of each wristband that was merged with a dead patient's while its own stay lasted.
-func (w *passage) openElsewhere() (open history) {
+func (w *passage) openElsewhere() (open record.History) {
 	met := map[string]bool{}
 	for _, r := range slices.Backward(w.ordered) {
-		if !met[r.band()] && r.Kind != KindDischarge && !toMortuary(r) && !w.isAbout(w.death, r.band()) {
+		if !met[r.Band()] && r.Kind != record.KindDischarge && !toMortuary(r) && !w.IsAbout(w.death, r.Band()) {
 			open = append(open, r)
 		}
-		met[r.band()] = true
+		met[r.Band()] = true
 	}
 	return open
 }
 
-func (s Site) suggestsLife(r *Record) bool {
+func (s Site) suggestsLife(r *record.Record) bool {
 	switch r.Kind {
-	case KindRegister:
-		return r.arrives(false) && !toMortuary(r)
-	case KindMove:
+	case record.KindRegister:
+		return arrives(r, false) && !toMortuary(r)
+	case record.KindMove:
 		return !toMortuary(r) && (s.Staffed == nil || r.Field("ward") == "" || s.Staffed(r.Field("ward")))
-	case KindDischarge:
-		return !r.Died()
-	case KindTriage:
+	case record.KindDischarge:
+		return !Died(r)
+	case record.KindTriage:
 		return category(r) != "black"
-	case KindVitals:
+	case record.KindVitals:
 		return slices.ContainsFunc([]string{"pulse", "systolic", "resp"}, func(sign string) bool {
 			n, _ := r.Number(sign)
 			return n > 0
 		})
-	case KindOrder:
+	case record.KindOrder:
 		return r.Field("stop") == ""
-	case KindDose:
-		return r.Given()
+	case record.KindDose:
+		return Given(r)
 	}
-	return r.Kind == KindTransfusion || r.Kind == KindSurgery && r.Field("addendum_to") == ""
+	return r.Kind == record.KindTransfusion || r.Kind == record.KindSurgery && r.Field("addendum_to") == ""
 }
 
-func toMortuary(r *Record) bool {
-	place := Fold(r.Field("ward") + " " + r.Field("bed"))
+func toMortuary(r *record.Record) bool {
+	place := words.Fold(r.Field("ward") + " " + r.Field("bed"))
 	return slices.ContainsFunc(mortuaryWords, func(word string) bool { return strings.Contains(place, word) })
 }

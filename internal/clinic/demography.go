@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"lifeboat/internal/clinic/words"
 )
 
 // The sexes that are counted apart.
@@ -15,7 +17,7 @@ const (
 
 // SexOf gives Female or Male for the usual ways of writing them, and otherwise nothing.
 func SexOf(written string) string {
-	switch strings.Trim(Fold(written), " .") {
+	switch strings.Trim(words.Fold(written), " .") {
 	case "f", "female", "woman", "girl", "femme", "feminin", "femenino", "feminino", "mujer", "انثي":
 		return Female
 	case "m", "h", "male", "man", "boy", "homme", "masculin", "masculino", "hombre", "ذكر":
@@ -42,7 +44,7 @@ func YearsOf(written string) (years float64, ok bool) {
 	if ageWithSex.MatchString(written) {
 		return 0, false
 	}
-	age := strings.TrimSpace(Fold(written))
+	age := strings.TrimSpace(words.Fold(written))
 	if age == "newborn" || age == "<1" {
 		return 0, true
 	}
@@ -50,7 +52,7 @@ func YearsOf(written string) (years float64, ok bool) {
 		age = strings.TrimSpace(strings.TrimPrefix(age, roughly))
 	}
 	age = strings.TrimRightFunc(strings.TrimSuffix(age, " old"), unicode.IsPunct)
-	amount, unit, ok := Amount(age)
+	amount, unit, ok := words.Amount(age)
 	for inAYear, words := range ageUnits {
 		if ok && slices.Contains(words, unit) {
 			return amount / inAYear, amount/inAYear <= oldest
@@ -67,12 +69,3 @@ func IsBloodGroup(written string) bool {
 
 // SameBloodGroup compares groups by their meaning or, where one cannot be read, as they are written.
 func SameBloodGroup(a, b string) bool { return sameGroup(a, b) }
-
-// unknownWords are the ways of saying that a detail is not known, as Fold gives them.
-var unknownWords = []string{"", "-", "?", "??", "n/a", "nk", "n/k", "unk", "not known", "pending", "inconnu", "inconnue", "desconocido", "مجهول"}
-
-// isUnknown reports whether a detail is blank, or only says that it is not known, as "Unknown man" does.
-func isUnknown(written string) bool {
-	plain := strings.TrimSpace(Fold(written))
-	return slices.Contains(unknownWords, plain) || strings.HasPrefix(plain, "unknown")
-}

@@ -1,131 +1,150 @@
 package clinic
 
-import "cmp"
+import (
+	"cmp"
+	"strconv"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/event"
+)
 
 // wordings puts each known kind in one line.
-var wordings = map[string]func(*Record) string{
-	KindRegister:      describeRegister,
-	KindSplit:         describeSplit,
-	KindVitals:        describeVitals,
-	KindOrder:         describeOrder,
-	KindDose:          describeDose,
-	KindSurgery:       describeSurgery,
-	KindAllergy:       describeAllergy,
-	KindTransfusion:   describeTransfusion,
-	KindTriage:        func(r *Record) string { return joined(" ", "Triage", category(r), bracketed(r.Field("scheme"))) },
-	KindNote:          func(r *Record) string { return cmp.Or(r.Field("text"), "Note") },
-	KindMove:          func(r *Record) string { return capital(whereabouts(r)) },
-	KindDischarge:     func(r *Record) string { return joined(" ", capital(whereabouts(r)), labelled("to", r.Field("to"))) },
-	KindBloodReceive:  func(r *Record) string { return joined(" ", "Received", r.Field("group"), spaced(r.Field("product"))) },
-	KindBloodHandover: func(r *Record) string { return joined(" ", "Handed over", labelled("to", r.Field("to"))) },
-	KindBloodReturn:   func(*Record) string { return "Back in stock" },
-	KindBloodDiscard:  func(r *Record) string { return joined(": ", "Discarded", r.Field("reason")) },
-	KindCorrection:    func(r *Record) string { return joined(": ", "Correction", r.Field("reason")) },
-	KindAcknowledge:   func(*Record) string { return "Alert acknowledged" },
-	KindMerge: func(r *Record) string {
+var wordings = map[string]func(*record.Record) string{
+	record.KindRegister:    describeRegister,
+	record.KindSplit:       describeSplit,
+	record.KindVitals:      describeVitals,
+	record.KindOrder:       describeOrder,
+	record.KindDose:        describeDose,
+	record.KindSurgery:     describeSurgery,
+	record.KindAllergy:     describeAllergy,
+	record.KindTransfusion: describeTransfusion,
+	record.KindTriage: func(r *record.Record) string {
+		return words.Joined(" ", "Triage", category(r), words.Bracketed(r.Field("scheme")))
+	},
+	record.KindNote: func(r *record.Record) string { return cmp.Or(r.Field("text"), "Note") },
+	record.KindMove: func(r *record.Record) string { return words.Capital(whereabouts(r)) },
+	record.KindDischarge: func(r *record.Record) string {
+		return words.Joined(" ", words.Capital(whereabouts(r)), words.Labelled("to", r.Field("to")))
+	},
+	record.KindBloodReceive: func(r *record.Record) string {
+		return words.Joined(" ", "Received", r.Field("group"), words.Spaced(r.Field("product")))
+	},
+	record.KindBloodHandover: func(r *record.Record) string {
+		return words.Joined(" ", "Handed over", words.Labelled("to", r.Field("to")))
+	},
+	record.KindBloodReturn:  func(*record.Record) string { return "Back in stock" },
+	record.KindBloodDiscard: func(r *record.Record) string { return words.Joined(": ", "Discarded", r.Field("reason")) },
+	record.KindCorrection:   func(r *record.Record) string { return words.Joined(": ", "Correction", r.Field("reason")) },
+	record.KindAcknowledge:  func(*record.Record) string { return "Alert acknowledged" },
+	record.KindMerge: func(r *record.Record) string {
 		from, into := r.Merged()
-		return joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
+		return words.Joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
 	},
 }
 
 // Describe puts the record in one line of plain text.
-func (r *Record) Describe() (line string) {
-	r.Closely(func() { line = r.describe() })
+func Describe(r *record.Record) (line string) {
+	r.Closely(func() { line = describe(r) })
 	return line
 }
 
-func (r *Record) describe() string {
+func describe(r *record.Record) string {
 	if r.Missing {
-		return capital(noun(r.Kind).one) + " that has not arrived"
+		return words.Capital(record.Noun(r.Kind).One) + " that has not arrived"
 	}
 	describe, ok := wordings[r.Kind]
 	if !ok {
-		return joined(". ", describeOther(r), r.Field("note"))
+		return words.Joined(". ", describeOther(r), r.Field("note"))
 	}
-	doubts := r.doubts()
-	if r.givenAhead() {
+	doubts := doubtsOf(r)
+	if givenAhead(r) {
 		doubts = append(doubts, "it is dated after it was written, so it counts from its writing")
 	}
-	return joined(". ", describe(r), r.ticksInWords(), r.unread(), labelled("Check:", joined("; ", doubts...)), r.Field("note"))
+	return words.Joined(". ", describe(r), ticksInWords(r), unread(r), words.Labelled("Check:", words.Joined("; ", doubts...)), r.Field("note"))
 }
 
-func describeRegister(r *Record) string { return joined(": ", "Registered", particulars(r)) }
+func describeRegister(r *record.Record) string {
+	return words.Joined(": ", "Registered", particulars(r))
+}
 
-func describeAllergy(r *Record) string {
-	a := r.Allergy()
+func describeAllergy(r *record.Record) string {
+	a := AllergyOf(r)
 	title := "Allergy:"
-	if r.allergyWithdrawn() {
+	if allergyWithdrawn(r) {
 		title = "Not a current allergy:"
 	}
-	return joined(" ", title, a.Substance, bracketed(joined(", ", a.Reaction, a.Severity, r.allergyStanding())))
+	return words.Joined(" ", title, a.Substance, words.Bracketed(words.Joined(", ", a.Reaction, a.Severity, allergyStanding(r))))
 }
 
-func describeOrder(r *Record) string {
+func describeOrder(r *record.Record) string {
 	if r.Field("stop") != "" {
-		return joined(": ", "Order stopped", joined(", ", r.Drug(), r.Field("reason")))
+		return words.Joined(": ", "Order stopped", words.Joined(", ", DrugOf(r), r.Field("reason")))
 	}
 	every := ""
-	if hours, _ := interval(r.get("every_h")); hours > 0 {
+	if hours, _ := interval(r.Get("every_h")); hours > 0 {
 		every = "every " + r.Field("every_h") + " h"
 	}
 	from := ""
-	if first := r.firstDue(); first != r.At() {
-		from = "from " + inZone(first, r.zone).Format(zonedLayout)
+	if first := firstDue(r); first != r.At() {
+		from = "from " + record.InZone(first, r.Zone).Format(record.ZonedLayout)
 	}
-	line := joined(": ", "Ordered", joined(" ", r.Dose(), every, from, bracketed(orderStanding(r))))
-	return joined(". ", line, labelled("Not understood: timing", r.fhirSchedule()))
+	line := words.Joined(": ", "Ordered", words.Joined(" ", DoseInWords(r), every, from, words.Bracketed(orderStanding(r))))
+	return words.Joined(". ", line, words.Labelled("Not understood: timing", fhirSchedule(r)))
 }
 
 // orderStanding gives what an order from another system says of itself, unless that is simply to give the drug.
-func orderStanding(r *Record) string {
+func orderStanding(r *record.Record) string {
 	if r.Field("doNotPerform") == "true" {
 		return "not to be given"
 	}
 	if status := r.Field("status"); status != "active" {
-		return joined(", ", status, r.Intent())
+		return words.Joined(", ", status, IntentOf(r))
 	}
-	return r.Intent()
+	return IntentOf(r)
 }
 
-func describeDose(r *Record) string {
+func describeDose(r *record.Record) string {
 	if r.EnteredInError() {
-		return joined(": ", "Entered in error", r.Dose())
+		return words.Joined(": ", "Entered in error", DoseInWords(r))
 	}
-	if r.Given() {
-		return joined(": ", "Given", joined(" ", r.Dose(), bracketed(unfinished(r))))
+	if Given(r) {
+		return words.Joined(": ", "Given", words.Joined(" ", DoseInWords(r), words.Bracketed(unfinished(r))))
 	}
-	return joined(": ", "Not given", joined(" ", r.Dose(), bracketed(r.Field("reason"))))
+	return words.Joined(": ", "Not given", words.Joined(" ", DoseInWords(r), words.Bracketed(r.Field("reason"))))
 }
 
 // unfinished gives what care from another system says of itself, unless that is simply that it was given.
-func unfinished(r *Record) string {
+func unfinished(r *record.Record) string {
 	if status := r.Field("status"); status != "completed" && r.Field("resourceType") != "" {
 		return status
 	}
 	return ""
 }
 
-// Procedure is what an operation was, in the app's field or in FHIR's.
-func (r *Record) Procedure() string { return cmp.Or(r.Field("procedure"), conceptText(r.get("code"))) }
+// ProcedureOf is what an operation was, in the app's field or in FHIR's.
+func ProcedureOf(r *record.Record) string {
+	return cmp.Or(r.Field("procedure"), conceptText(r.Get("code")))
+}
 
-func describeSurgery(r *Record) string {
+func describeSurgery(r *record.Record) string {
 	title := "Surgery"
 	if r.Field("addendum_to") != "" {
 		title = "Surgery addendum"
 	}
-	return joined(": ", title, joined("; ",
-		joined(" ", r.Procedure(), bracketed(r.Field("side")), bracketed(unfinished(r))),
-		labelled("for", r.Field("indication")),
-		r.period(),
-		labelled("findings:", r.Field("findings")),
-		around("blood loss ", r.Field("blood_loss_ml"), " ml"),
-		labelled("packs left in:", r.Field("packs_left")),
-		labelled("planned return:", r.Field("planned_return")),
-		labelled("anaesthesia:", r.Field("anaesthesia")),
-		labelled("team:", r.Field("team"))))
+	return words.Joined(": ", title, words.Joined("; ",
+		words.Joined(" ", ProcedureOf(r), words.Bracketed(r.Field("side")), words.Bracketed(unfinished(r))),
+		words.Labelled("for", r.Field("indication")),
+		r.Period(),
+		words.Labelled("findings:", r.Field("findings")),
+		words.Around("blood loss ", r.Field("blood_loss_ml"), " ml"),
+		words.Labelled("packs left in:", r.Field("packs_left")),
+		words.Labelled("planned return:", r.Field("planned_return")),
+		words.Labelled("anaesthesia:", r.Field("anaesthesia")),
+		words.Labelled("team:", r.Field("team"))))
 }
 
-func describeTransfusion(r *Record) string {
+func describeTransfusion(r *record.Record) string {
 	emergency := ""
 	if r.Field("emergency") == "true" {
 		emergency = "emergency release"
@@ -134,14 +153,46 @@ func describeTransfusion(r *Record) string {
 	if r.NotDone() {
 		verb = "Not transfused:"
 	}
-	units := joined(" and ", r.Units()...)
-	return joined(", ", joined(" ", verb, labelled("unit", units), labelled("into", r.Key(PatientType)), bracketed(unfinished(r))),
-		around("", r.Field("volume_ml"), " ml"), emergency, labelled("reaction:", r.Field("reaction")))
+	units := words.Joined(" and ", r.Units()...)
+	return words.Joined(", ", words.Joined(" ", verb, words.Labelled("unit", units), words.Labelled("into", r.Key(record.PatientType)), words.Bracketed(unfinished(r))),
+		words.Around("", r.Field("volume_ml"), " ml"), emergency, words.Labelled("reaction:", r.Field("reaction")))
 }
 
 // describeOther looks where free-text records and FHIR resources usually keep their gist.
-func describeOther(r *Record) string {
+func describeOther(r *record.Record) string {
 	gist := r.Field("code", "vaccineCode", "type.0", "description", "category.0", "text")
-	value := cmp.Or(joined(" ", r.Field("valueQuantity.value"), r.Field("valueQuantity.unit")), r.Field("valueCodeableConcept"))
-	return joined(": ", capital(spaced(r.Kind)), joined(" ", gist, value))
+	value := cmp.Or(words.Joined(" ", r.Field("valueQuantity.value"), r.Field("valueQuantity.unit")), r.Field("valueCodeableConcept"))
+	return words.Joined(": ", words.Capital(words.Spaced(r.Kind)), words.Joined(" ", gist, value))
+}
+
+// Timeline gives the records of an entity of any type, with corrections applied.
+func (s Site) Timeline(entity event.Entity) ([]*record.Record, error) {
+	h, err := record.Site(s).ReadChain(entity)
+	return h, err
+}
+
+// Describe fills in the Author and Text of some records, and returns them. A fold leaves that to whoever shows its
+// timeline, since putting a long chart in words costs more than folding it.
+func (s Site) Describe(records []*record.Record) []*record.Record {
+	for _, r := range records {
+		r.Author, r.Text = record.Site(s).AuthorOf(r.ID), Describe(r)
+	}
+	return records
+}
+
+func describeSplit(r *record.Record) string {
+	from, into := r.Merged()
+	switch n := len(r.MovedRecords()); n {
+	case 0:
+		return words.Joined(": ", "Checked that no record of "+from+" belongs to "+into, r.Field("reason"))
+	case 1:
+		return words.Joined(": ", "Moved 1 record from "+from+" to "+into, r.Field("reason"))
+	default:
+		return words.Joined(": ", "Moved "+strconv.Itoa(n)+" records from "+from+" to "+into, r.Field("reason"))
+	}
+}
+
+// Lacks says in plain words what a chart may lack, allergies first.
+func (s Site) Lacks(timeline []*record.Record, d record.Doubt) string {
+	return record.Site(s).Lacks(timeline, d)
 }

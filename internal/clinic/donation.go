@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -12,9 +14,9 @@ import (
 type bag struct {
 	label
 	key      string // its own label, as that was written
-	chains   chains
-	own      history // the records of its own label that say where it is
-	contents Unit    // as its receipts give them
+	chains   record.Chains
+	own      record.History // the records of its own label that say where it is
+	contents Unit           // as its receipts give them
 
 	slips      []*bag // the labels that are taken for this one
 	candidates []*bag // if this label fits several bags, and so is taken for none, those bags
@@ -30,8 +32,8 @@ type donation []*bag
 // donation reads every label of a key's donation, and decides which are one bag. The label that was asked for is
 // placed too, though nothing may have been written on it yet.
 func (s Site) donation(key string) (donation, error) {
-	read := chains{}
-	if _, err := s.readKin(read, event.Entity{Type: UnitType, Key: key}); err != nil {
+	read := record.Chains{}
+	if _, err := record.Site(s).ReadKin(read, event.Entity{Type: record.UnitType, Key: key}); err != nil {
 		return nil, err
 	}
 	var d donation
@@ -43,12 +45,12 @@ func (s Site) donation(key string) (donation, error) {
 }
 
 // labelsIn makes a bag of each label. The likeliest to be a real bag's come first.
-func labelsIn(read chains) (labels []*bag) {
+func labelsIn(read record.Chains) (labels []*bag) {
 	byCode := map[string]*bag{}
-	for _, entity := range read.entities() {
+	for _, entity := range read.Entities() {
 		l := labelOf(entity.Key)
 		if byCode[l.code] == nil {
-			byCode[l.code] = &bag{label: l, key: entity.Key, chains: chains{}, contents: Unit{Fate: FateUnknown}}
+			byCode[l.code] = &bag{label: l, key: entity.Key, chains: record.Chains{}, contents: Unit{Fate: FateUnknown}}
 			labels = append(labels, byCode[l.code])
 		}
 		byCode[l.code].chains[entity] = read[entity]
@@ -62,9 +64,9 @@ func labelsIn(read chains) (labels []*bag) {
 
 // readOwn takes a label's contents from its receipts, and its spelling from the first of them or of its other records.
 func (b *bag) readOwn() {
-	all := b.chains.together()
-	receipts := all.of(KindBloodReceive)
-	b.own = all.of(custodyKinds...)
+	all := b.chains.Together()
+	receipts := all.Of(record.KindBloodReceive)
+	b.own = all.Of(record.CustodyKinds...)
 	for _, r := range receipts {
 		b.contents.Apply(r)
 	}
@@ -89,7 +91,7 @@ func (b *bag) likelihood() (rank int) {
 
 // place adds a label to the bag that it must be, or else as a bag of its own.
 func (d donation) place(next *bag) donation {
-	candidates := slices.DeleteFunc(slices.Clone(head(d, leastReach)), func(b *bag) bool { return !next.couldBe(b) })
+	candidates := slices.DeleteFunc(slices.Clone(record.Head(d, record.LeastReach)), func(b *bag) bool { return !next.couldBe(b) })
 	nearest := slices.DeleteFunc(slices.Clone(candidates), func(b *bag) bool { return !next.near(b.label) })
 	if len(nearest) > 0 {
 		candidates = nearest
@@ -123,7 +125,7 @@ func (b *bag) couldBe(other *bag) bool {
 
 // holding gives the bag that a key is taken for.
 func (d donation) holding(key string) *bag {
-	entity := event.Entity{Type: UnitType, Key: key}
+	entity := event.Entity{Type: record.UnitType, Key: key}
 	return d[slices.IndexFunc(d, func(b *bag) bool {
 		_, has := b.chains[entity]
 		return has
@@ -132,7 +134,7 @@ func (d donation) holding(key string) *bag {
 
 // keys gives the bag's labels that have records, as they were written.
 func (b *bag) keys() (keys []string) {
-	for _, entity := range b.chains.entities() {
+	for _, entity := range b.chains.Entities() {
 		if len(b.chains[entity]) > 0 {
 			keys = append(keys, entity.Key)
 		}
@@ -141,27 +143,29 @@ func (b *bag) keys() (keys []string) {
 }
 
 // inWords gives words such as "G123498654321-E0336V00 (O- red cells)".
-func (b *bag) inWords() string { return joined(" ", b.key, bracketed(b.contents.Contents())) }
+func (b *bag) inWords() string {
+	return words.Joined(" ", b.key, words.Bracketed(b.contents.Contents()))
+}
 
 func inWords(bags []*bag) string {
 	var each []string
 	for _, b := range bags {
 		each = append(each, b.inWords())
 	}
-	return joined(" or ", each...)
+	return words.Joined(" or ", each...)
 }
 
 // doubtfulLabels raises the records whose label was not the bag's, and was not merely short for it either.
-func (in *inbox) doubtfulLabels(b *bag) {
+func doubtfulLabels(in *record.Inbox, b *bag) {
 	for _, slip := range b.slips {
 		if len(slip.own) > 0 && !slip.shortFor(b.label) && !b.shortFor(slip.label) {
-			in.raise(AlertLabel, "Label "+slip.key+" is taken to be "+b.inWords()+
-				". If it is another bag, receive that under its own product code", slip.own, (*Record).Describe)
+			in.Raise(record.AlertLabel, "Label "+slip.key+" is taken to be "+b.inWords()+
+				". If it is another bag, receive that under its own product code", slip.own, Describe)
 		}
 	}
 	if len(b.candidates) > 0 && len(b.own) > 0 {
-		in.raise(AlertLabel, "Label "+b.key+" could be "+inWords(b.candidates)+
-			". Correct its records, and write them again with the bag's product code", b.own, (*Record).Describe)
+		in.Raise(record.AlertLabel, "Label "+b.key+" could be "+inWords(b.candidates)+
+			". Correct its records, and write them again with the bag's product code", b.own, Describe)
 	}
 }
 
@@ -174,18 +178,8 @@ func (b *bag) maybeUsed() (words []string) {
 }
 
 func (b *bag) usesInWords() (words []string) {
-	for _, r := range b.own.of(KindTransfusion, KindBloodDiscard) {
+	for _, r := range b.own.Of(record.KindTransfusion, record.KindBloodDiscard) {
 		words = append(words, whose(r)+" under the label "+b.key)
 	}
 	return words
-}
-
-// Units gives the label of each unit that a record names. Another system may write several bags as one transfusion.
-func (r *Record) Units() (labels []string) {
-	for _, e := range r.Entities {
-		if TypeOf(e) == UnitType {
-			labels = append(labels, e.Key)
-		}
-	}
-	return labels
 }

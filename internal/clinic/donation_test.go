@@ -173,7 +173,7 @@ func TestEachUnitOfOneTransfusionIsChecked(t *testing.T) {
 		s.Write(1, "P "+units, "transfusion", `{}`)
 		p := patient(t, s, "P")
 		equal(t, units, openKinds(p.Alerts), []string{"mismatch"})
-		equal(t, "its line", p.Timeline[1].Describe(), "Transfused unit "+strings.Replace(units, " ", " and ", 1)+" into P")
+		equal(t, "its line", clinic.Describe(p.Timeline[1]), "Transfused unit "+strings.Replace(units, " ", " and ", 1)+" into P")
 
 		s.Write(2, "Q "+clashes, "transfusion", `{}`)
 		equal(t, units+", in two patients", slices.Contains(openKinds(patient(t, s, "P").Alerts), "unit"), true)

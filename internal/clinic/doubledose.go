@@ -3,23 +3,25 @@ package clinic
 import (
 	"slices"
 	"time"
+
+	"lifeboat/internal/clinic/record"
 )
 
 // sameDose is how near in time two doses of a drug must be to count as one dose given twice, if no order says more.
 const sameDose = 30 * time.Minute
 
 // doubleDoses raises each dose that was given by someone who did not know that it had been.
-func (in *inbox) doubleDoses(k knowledge, c *drugChart) {
-	raised := map[[2]*Record]bool{}
+func doubleDoses(in *record.Inbox, k record.Knowledge, c *drugChart) {
+	raised := map[[2]*record.Record]bool{}
 	raiseAs := func(headline string, a, b *Dose) {
-		pair := [2]*Record{a.record, b.record}
-		if b.record.before(a.record) {
+		pair := [2]*record.Record{a.record, b.record}
+		if b.record.Before(a.record) {
 			slices.Reverse(pair[:])
 		}
-		unknowing := !k.saw(pair[1], pair[0]) && !k.sawAhead(pair[0], pair[1])
+		unknowing := !k.Saw(pair[1], pair[0]) && !k.SawAhead(pair[0], pair[1])
 		if unknowing && !raised[pair] {
 			raised[pair] = true
-			in.raise(AlertDose, headline, pair[:], (*Record).Dose)
+			in.Raise(record.AlertDose, headline, pair[:], DoseInWords)
 		}
 	}
 	twice := func(a, b *Dose) { raiseAs("One dose was given twice", a, b) }
@@ -33,7 +35,7 @@ func (in *inbox) doubleDoses(k knowledge, c *drugChart) {
 		switch apart := d.At - previous.At; {
 		case apart <= near:
 			twice(previous, d)
-		case apart < leastApart(o) && d.record.band() != previous.record.band():
+		case apart < leastApart(o) && d.record.Band() != previous.record.Band():
 			raiseAs("One drug was given again too soon, under another wristband", previous, d)
 		}
 	})
@@ -61,7 +63,7 @@ func (c *drugChart) eachRepeatedSlot(visit func(a, b *Dose)) {
 // apartOnPaper reports whether two doses of a course are different ones, typed up by two people at once.
 func (c *drugChart) apartOnPaper(a, b *Dose) bool {
 	o := c.byID[b.Order]
-	fromPaper := a.record.doneEarlier() || b.record.doneEarlier()
+	fromPaper := a.record.DoneEarlier() || b.record.DoneEarlier()
 	return fromPaper && o != nil && o.EveryH > 0 && max(a.At-b.At, b.At-a.At) > o.every()/2
 }
 

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // A likelyRange is where a number lies unless a finger slipped. It is wide: it does not judge a patient.
@@ -13,7 +16,7 @@ type likelyRange struct {
 }
 
 var likelyRanges = map[string][]likelyRange{
-	KindVitals: {
+	record.KindVitals: {
 		{"pulse", "pulse", 0, 300},
 		{"systolic", "systolic", 0, 300},
 		{"diastolic", "diastolic", 0, 200},
@@ -23,13 +26,13 @@ var likelyRanges = map[string][]likelyRange{
 		{"gcs", "GCS", 3, 15},
 		{"pain", "pain", 0, 10},
 	},
-	KindTransfusion: {{"volume_ml", "the volume in ml", 0, 2000}},
-	KindOrder:       {{"every_h", "the interval in hours", 0, 720}},
-	KindSurgery:     {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
+	record.KindTransfusion: {{"volume_ml", "the volume in ml", 0, 2000}},
+	record.KindOrder:       {{"every_h", "the interval in hours", 0, 720}},
+	record.KindSurgery:     {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
 }
 
 // excludes reports whether a record has the number, and it is out of range.
-func (likely likelyRange) excludes(r *Record) (n float64, outside bool) {
+func (likely likelyRange) excludes(r *record.Record) (n float64, outside bool) {
 	if !bytes.Contains(r.Body, []byte(likely.field)) { // which is quicker than parsing
 		return 0, false
 	}
@@ -37,8 +40,8 @@ func (likely likelyRange) excludes(r *Record) (n float64, outside bool) {
 	return n, ok && (n < likely.least || n > likely.most)
 }
 
-// doubts lists what can be read in a record, but is unlikely to be what was meant.
-func (r *Record) doubts() (doubts []string) {
+// doubtsOf lists what can be read in a record, but is unlikely to be what was meant.
+func doubtsOf(r *record.Record) (doubts []string) {
 	for _, likely := range likelyRanges[r.Kind] {
 		if n, outside := likely.excludes(r); outside {
 			doubts = append(doubts, fmt.Sprintf("%s %v is outside %v to %v", likely.name, n, likely.least, likely.most))
@@ -46,11 +49,11 @@ func (r *Record) doubts() (doubts []string) {
 	}
 	var doubt string
 	switch r.Kind {
-	case KindVitals:
-		doubt = r.pressureDoubt()
-	case KindOrder, KindDose:
-		doubt = cmp.Or(ambiguity(r.Field("dose")), ambiguity(r.Field("drug")))
-	case KindSurgery:
+	case record.KindVitals:
+		doubt = pressureDoubt(r)
+	case record.KindOrder, record.KindDose:
+		doubt = cmp.Or(words.Ambiguity(r.Field("dose")), words.Ambiguity(r.Field("drug")))
+	case record.KindSurgery:
 		start, started := r.Moment("start")
 		end, ended := r.Moment("end")
 		if started && ended && end < start {
@@ -63,7 +66,7 @@ func (r *Record) doubts() (doubts []string) {
 	return doubts
 }
 
-func (r *Record) pressureDoubt() string {
+func pressureDoubt(r *record.Record) string {
 	systolic, hasSystolic := r.Number("systolic")
 	diastolic, hasDiastolic := r.Number("diastolic")
 	if hasSystolic && hasDiastolic && diastolic >= systolic && diastolic > 0 {

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,9 +18,9 @@ type drugChart struct {
 	byTime  []*Dose
 	byID    map[event.ID]*Order
 	ordered map[event.ID]string // the drug of every order, struck ones too
-	records history             // of the orders
+	records record.History      // of the orders
 	byDrug  map[string][]*Order // by key, in order of time
-	doubted []history           // each order whose doses may be lost, with the last that is here
+	doubted []record.History    // each order whose doses may be lost, with the last that is here
 	keys    drugKeys
 	amounts amounts
 }
@@ -34,16 +36,16 @@ func (p person) drugChart() *drugChart {
 		orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, ordered: map[event.ID]string{},
 		byDrug: map[string][]*Order{}, keys: drugKeys{}, amounts: amounts{},
 	}
-	for _, r := range p.history {
-		if r.Kind == KindOrder && !r.Missing {
-			c.ordered[r.ID] = r.Drug()
+	for _, r := range p.History {
+		if r.Kind == record.KindOrder && !r.Missing {
+			c.ordered[r.ID] = DrugOf(r)
 		}
 	}
-	c.readOrders(p.of(KindOrder))
+	c.readOrders(p.Of(record.KindOrder))
 	c.lapse(p)
-	for _, r := range p.of(KindDose) {
+	for _, r := range p.Of(record.KindDose) {
 		if !r.EnteredInError() {
-			c.doses = append(c.doses, r.dose())
+			c.doses = append(c.doses, doseOf(r))
 		}
 	}
 	for i := range c.doses {
@@ -79,13 +81,13 @@ func (c *drugChart) lapse(p person) {
 		if o, end := &c.orders[i], cmp.Or(w.endOf(r), death); end != nil && !o.Stopped {
 			o.Stopped = true
 			o.Lapsed = true
-			o.stoppedAt = end.careTime()
+			o.stoppedAt = end.CareTime()
 		}
 	}
 }
 
 // open gives the records of the orders that are open.
-func (c *drugChart) open() (open history) {
+func (c *drugChart) open() (open record.History) {
 	for i, r := range c.records {
 		if c.orders[i].Open() {
 			open = append(open, r)
@@ -94,13 +96,13 @@ func (c *drugChart) open() (open history) {
 	return open
 }
 
-func (c *drugChart) readOrders(events history) {
-	var stops history
+func (c *drugChart) readOrders(events record.History) {
+	var stops record.History
 	for _, r := range events {
 		if r.Field("stop") != "" {
 			stops = append(stops, r)
 		} else {
-			c.orders = append(c.orders, r.Order())
+			c.orders = append(c.orders, OrderOf(r))
 			c.records = append(c.records, r)
 		}
 	}
@@ -154,7 +156,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 // ordersNear gives the orders of a dose's drug or, if there are very many, those that were written nearest to it.
 func (c *drugChart) ordersNear(d *Dose) []*Order {
 	orders := c.byDrug[c.keys.of(d.Drug)]
-	most := reach(len(c.doses))
+	most := record.Reach(len(c.doses))
 	if len(orders) <= most {
 		return orders
 	}
@@ -164,7 +166,7 @@ func (c *drugChart) ordersNear(d *Dose) []*Order {
 
 // fit says how well a dose of the order's drug suits it, from zero for not at all.
 func (c *drugChart) fit(o *Order, d *Dose, route string) int {
-	begun := o.Time < d.At+atTheTime.Milliseconds()
+	begun := o.Time < d.At+record.AtTheTime.Milliseconds()
 	switch {
 	case o.spent || !sameRoute(route, o.Route):
 		return 0
@@ -196,7 +198,7 @@ type amount struct {
 func (known amounts) of(written string) amount {
 	a, read := known[written]
 	if !read {
-		a.value, a.unit, a.plain = Amount(written)
+		a.value, a.unit, a.plain = words.Amount(written)
 		known[written] = a
 	}
 	return a
@@ -232,7 +234,7 @@ func (o *Order) record(d *Dose) {
 	switch {
 	case o.EveryH == 0:
 		o.DueAt = 0
-	case !d.Given && d.At > max(o.DueAt, d.record.Written()+o.every())+o.every()/2 && d.record.datedAhead():
+	case !d.Given && d.At > max(o.DueAt, d.record.Written()+o.every())+o.every()/2 && d.record.DatedAhead():
 		// The doses before that one are still wanted.
 	default:
 		o.DueAt = max(o.DueAt, d.At+o.every())

@@ -7,6 +7,9 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // salts are words that do not tell one drug from another. Without them morphine sulfate is morphine, and no sulfa drug.
@@ -21,7 +24,7 @@ func spellings(name string) []string {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, norm.NFKD.String(plainDigits(name)))
+	}, norm.NFKD.String(words.PlainDigits(name)))
 	words := strings.FieldsFunc(unaccented, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) || unicode.IsSymbol(r) })
 	for i, word := range words {
 		word = strings.ReplaceAll(word, "ph", "f")
@@ -91,11 +94,11 @@ func mentions(words []string, word string) bool {
 
 // alike reports whether a drug's name and some other words may be of one substance.
 func alike(drug, other string) bool {
-	first := withGenerics(head(drugWords(drug), leastReach))
+	first := withGenerics(record.Head(drugWords(drug), record.LeastReach))
 	second := withGenerics(drugWords(other))
 	return slices.ContainsFunc(first, func(word string) bool { return mentions(second, word) }) ||
 		slices.ContainsFunc(second, func(word string) bool { return mentions(first, word) }) ||
-		among(first, second) || among(head(second, leastReach), first)
+		among(first, second) || among(record.Head(second, record.LeastReach), first)
 }
 
 // among reports whether a whole name is in some other words. That finds a name such as TT, whose words are too short to tell.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -65,21 +67,21 @@ type Dose struct {
 	Reason string   `json:"reason,omitempty"` // why it was not given
 	At     int64    `json:"at"`
 
-	record *Record
+	record *record.Record
 }
 
-// Order reads an order event, as it stood before any dose.
-func (r *Record) Order() Order {
-	every, ok := interval(r.get("every_h"))
+// OrderOf reads an order event, as it stood before any dose.
+func OrderOf(r *record.Record) Order {
+	every, ok := interval(r.Get("every_h"))
 	status := r.Field("status")
 	o := Order{
-		ID: r.ID, Drug: r.Drug(), Dose: r.DoseAmount(), Route: r.Route(), EveryH: every, Time: r.At(), Due: 1, DueAt: r.firstDue(),
+		ID: r.ID, Drug: DrugOf(r), Dose: DoseAmount(r), Route: RouteOf(r), EveryH: every, Time: r.At(), Due: 1, DueAt: firstDue(r),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
-		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || r.Intent() != "",
+		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",
 	}
 	o.start = o.DueAt
 	if !ok {
-		o.UnreadEvery = cmp.Or(asWritten(r.get("every_h")), r.fhirSchedule())
+		o.UnreadEvery = cmp.Or(record.AsWritten(r.Get("every_h")), fhirSchedule(r))
 	}
 	return o
 }
@@ -87,19 +89,19 @@ func (r *Record) Order() Order {
 // interval reads the hours between doses. Zero is for once.
 func interval(v gjson.Result) (hours float64, ok bool) {
 	const century = 100 * 365 * 24
-	hours, ok = number(v)
+	hours, ok = record.NumberOf(v)
 	if !ok || hours < 0 || hours > century {
 		return 0, false
 	}
 	return hours, true
 }
 
-func (r *Record) dose() Dose {
-	d := Dose{ID: r.ID, Order: r.Ref("order"), Drug: r.Drug(), Dose: r.DoseAmount(), Given: r.Given(), At: r.At(), record: r}
+func doseOf(r *record.Record) Dose {
+	d := Dose{ID: r.ID, Order: r.Ref("order"), Drug: DrugOf(r), Dose: DoseAmount(r), Given: Given(r), At: r.At(), record: r}
 	if !d.Given {
 		d.Reason = r.Field("reason")
 	}
-	if r.givenAhead() {
+	if givenAhead(r) {
 		d.At = r.Written()
 	}
 	return d
@@ -107,24 +109,20 @@ func (r *Record) dose() Dose {
 
 // givenAhead is true of a dose that says it was given well after it was written and stamped. That must be a slip, and
 // it counts from its writing. A dose can be withheld beforehand.
-func (r *Record) givenAhead() bool {
-	return r.Kind == KindDose && r.datedAhead() && r.Given()
+func givenAhead(r *record.Record) bool {
+	return r.Kind == record.KindDose && r.DatedAhead() && Given(r)
 }
 
-func (r *Record) datedAhead() bool {
-	return r.At() > max(r.Written(), r.entry.Stamped*1000)+onTime.Milliseconds()
-}
-
-// Drug is the drug that an order or a dose names.
-func (r *Record) Drug() string {
+// DrugOf is the drug that an order or a dose names.
+func DrugOf(r *record.Record) string {
 	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.0.display", "medicationReference.display"); name != "" {
 		return name
 	}
 	reference := r.Field("medicationReference.reference")
 	if id, local := strings.CutPrefix(reference, "#"); local {
-		for _, resource := range r.get("contained").Array() {
+		for _, resource := range r.Get("contained").Array() {
 			if resource.Get("id").Str == id {
-				return cmp.Or(text(resource.Get("code")), text(resource.Get("code.coding.0.display")), reference)
+				return cmp.Or(record.Text(resource.Get("code")), record.Text(resource.Get("code.coding.0.display")), reference)
 			}
 		}
 	}
@@ -133,10 +131,9 @@ func (r *Record) Drug() string {
 }
 
 // Given reports whether a dose was given, as it was unless it says otherwise.
-func (r *Record) Given() bool { return r.Field("given") != "false" && !r.NotDone() }
+func Given(r *record.Record) bool { return r.Field("given") != "false" && !r.NotDone() }
 
-// EnteredInError reports whether the body is a FHIR resource that its own system has withdrawn.
-func (r *Record) EnteredInError() bool { return r.Field("status") == "entered-in-error" }
-
-// Dose puts a drug, its amount and its route in words.
-func (r *Record) Dose() string { return joined(" ", r.Drug(), r.DoseAmount(), r.Route()) }
+// DoseInWords puts a drug, its amount and its route in words.
+func DoseInWords(r *record.Record) string {
+	return words.Joined(" ", DrugOf(r), DoseAmount(r), RouteOf(r))
+}

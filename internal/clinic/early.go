@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -15,15 +16,15 @@ func (p *Patient) KnownSince(since int64) {
 	orderedBefore := map[string]bool{} // by drug, whose doses under any order bear on the next
 	old := map[event.ID]bool{}
 	for _, r := range p.ordered {
-		if min(r.At(), r.Written(), cmp.Or(r.entry.Stamped*1000, since)) < since {
-			orderedBefore[drugKey(r.Drug())] = true
+		if min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, since)) < since {
+			orderedBefore[drugKey(DrugOf(r))] = true
 			old[r.ID] = true
 		}
 	}
 	strayed := p.dosesThatMayHaveStrayed(old)
 	for i := range p.Orders {
 		o := &p.Orders[i]
-		if at, found := strayed[drugKey(o.Drug)]; found && o.DueAt != 0 && o.ownDose < at && (o.Repeats() || o.Time < at+atTheTime.Milliseconds()) {
+		if at, found := strayed[drugKey(o.Drug)]; found && o.DueAt != 0 && o.ownDose < at && (o.Repeats() || o.Time < at+record.AtTheTime.Milliseconds()) {
 			o.Due = 0 // that dose may be its own
 			o.DueAt = 0
 			o.Withheld = nil
@@ -79,11 +80,13 @@ func (p *Patient) StayKnownSince(since int64) bool {
 // zero. Such a move would have begun the stay sooner, or disputed the discharge.
 func (p person) movesMatterFrom() int64 {
 	w := p.passage()
-	care := p.of(KindTriage, KindOrder)
-	for _, back := range tail(w.returns, leastReach) {
-		between := func(r *Record) bool { return r.careTime() > back.discharge.careTime() && w.endOf(r) == back.discharge }
-		if back.arrival == w.returns[len(w.returns)-1].arrival && (back.arrival.Kind == KindMove || slices.ContainsFunc(care, between)) {
-			return max(1, min(back.discharge.entry.Stamped*1000, back.discharge.Written()))
+	care := p.Of(record.KindTriage, record.KindOrder)
+	for _, back := range record.Tail(w.returns, record.LeastReach) {
+		between := func(r *record.Record) bool {
+			return r.CareTime() > back.discharge.CareTime() && w.endOf(r) == back.discharge
+		}
+		if back.arrival == w.returns[len(w.returns)-1].arrival && (back.arrival.Kind == record.KindMove || slices.ContainsFunc(care, between)) {
+			return max(1, min(back.discharge.Entry.Stamped*1000, back.discharge.Written()))
 		}
 	}
 	return 0

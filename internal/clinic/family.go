@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // A person is one patient's chart: that of a key, of its other spellings and of every key merged with it, less the
 // records that splits took away and with those that they brought.
 type person struct {
-	history
-	keys     []string // as they were written, sorted
-	survivor string   // the key that stands for them all
-	implied  history  // see impliedArrivals
+	record.History
+	keys     []string       // as they were written, sorted
+	survivor string         // the key that stands for them all
+	implied  record.History // see impliedArrivals
 	family   *family
 	way      *passage
 }
@@ -22,9 +23,9 @@ type person struct {
 // Nearly every family is one patient.
 type family struct {
 	chains   []event.Entity // all that were read
-	read     chains
-	all      history
-	links    Links
+	read     record.Chains
+	all      record.History
+	links    record.Links
 	people   []*person
 	byBand   map[string]*person // by the band that survives
 	unsorted map[*person][]doubt
@@ -32,27 +33,6 @@ type family struct {
 
 	writtenOff event.Spans
 	lastLoss   event.Position
-}
-
-// A band is a wristband, as KeyOf gives it. band is the one that a record counts for.
-func (r *Record) band() string {
-	if r.keyed == "" {
-		r.keyed = KeyOf(r.Key(PatientType))
-	}
-	return r.keyed
-}
-
-// patientKeys are the keys of all the patients that a record is on.
-func (r *Record) patientKeys() (keys []string) {
-	if r.refiled != "" {
-		return []string{r.refiled}
-	}
-	for _, e := range r.Entities {
-		if TypeOf(e) == PatientType {
-			keys = append(keys, e.Key)
-		}
-	}
-	return keys
 }
 
 // person reads one patient's chart.
@@ -66,26 +46,26 @@ func (s Site) person(key string) (person, error) {
 
 // readFamily is one reading of a family's chains.
 func (s Site) readFamily(key string) (*family, error) {
-	read := chains{}
+	read := record.Chains{}
 	for queue := []string{key}; len(queue) > 0; queue = queue[1:] {
-		added, err := s.readKin(read, event.Entity{Type: PatientType, Key: queue[0]})
+		added, err := record.Site(s).ReadKin(read, event.Entity{Type: record.PatientType, Key: queue[0]})
 		if err != nil {
 			return nil, err
 		}
 		for _, h := range added {
 			for _, r := range h {
-				if (r.Kind == KindMerge || r.Kind == KindSplit) && !r.Missing {
-					queue = append(queue, r.patientKeys()...)
+				if (r.Kind == record.KindMerge || r.Kind == record.KindSplit) && !r.Missing {
+					queue = append(queue, r.PatientKeys()...)
 				}
 			}
 		}
 	}
-	f := &family{chains: read.entities(), read: read, all: read.together(), byBand: map[string]*person{}, writtenOff: s.WrittenOff}
-	for _, merge := range f.all.of(KindMerge) {
+	f := &family{chains: read.Entities(), read: read, all: read.Together(), byBand: map[string]*person{}, writtenOff: s.WrittenOff}
+	for _, merge := range f.all.Of(record.KindMerge) {
 		f.links.Add(merge)
 	}
 	f.lastLoss = s.lastLoss(f)
-	f.all.refile()
+	f.all.Refile()
 	f.returnStops()
 	f.gather(read)
 	for _, p := range f.people {
@@ -96,15 +76,15 @@ func (s Site) readFamily(key string) (*family, error) {
 }
 
 // wearer gives the patient who has a key, or nil if nobody in the family has.
-func (f *family) wearer(key string) *person { return f.byBand[f.links.Survivor(KeyOf(key))] }
+func (f *family) wearer(key string) *person { return f.byBand[f.links.Survivor(record.KeyOf(key))] }
 
 // gather makes the family's people, and gives each their keys and their records.
-func (f *family) gather(read chains) {
+func (f *family) gather(read record.Chains) {
 	for _, entity := range f.chains {
 		p := f.wearer(entity.Key)
 		if p == nil {
 			p = &person{family: f, survivor: entity.Key, way: &passage{}}
-			f.byBand[f.links.Survivor(KeyOf(entity.Key))] = p
+			f.byBand[f.links.Survivor(record.KeyOf(entity.Key))] = p
 			f.people = append(f.people, p)
 		}
 		if len(read[entity]) > 0 {
@@ -126,22 +106,22 @@ func (f *family) gather(read chains) {
 // charts that the correction is on.
 func (f *family) shareOut() {
 	if len(f.people) == 1 {
-		f.people[0].history = f.all
+		f.people[0].History = f.all
 		return
 	}
 	for _, r := range f.all {
-		for _, key := range r.patientKeys() {
-			if p := f.wearer(key); p != nil && (len(p.history) == 0 || p.last().ID != r.ID) {
+		for _, key := range r.PatientKeys() {
+			if p := f.wearer(key); p != nil && (len(p.History) == 0 || p.Last().ID != r.ID) {
 				own := *r
-				p.history = append(p.history, &own)
+				p.History = append(p.History, &own)
 			}
 		}
 	}
-	undone := f.all.struck()
+	undone := f.all.Struck()
 	for _, p := range f.people {
-		p.strike()
-		for _, r := range p.history {
-			if r.Kind == KindMerge || r.Kind == KindSplit { // either side can undo these
+		p.Strike()
+		for _, r := range p.History {
+			if r.Kind == record.KindMerge || r.Kind == record.KindSplit { // either side can undo these
 				r.Struck = undone[r.ID]
 			}
 		}
@@ -150,9 +130,9 @@ func (f *family) shareOut() {
 
 // registeredAs gives a band as it was first registered, if it has been.
 func (p person) registeredAs(band string) string {
-	for _, r := range p.of(KindRegister) {
-		for _, key := range r.patientKeys() {
-			if KeyOf(key) == band {
+	for _, r := range p.Of(record.KindRegister) {
+		for _, key := range r.PatientKeys() {
+			if record.KeyOf(key) == band {
 				return key
 			}
 		}
@@ -164,10 +144,34 @@ func (p person) registeredAs(band string) string {
 func (f *family) firstSpellings() map[string]event.Entity {
 	first := map[string]event.Entity{}
 	for _, entity := range f.chains {
-		other, met := first[KeyOf(entity.Key)]
-		if h := f.read[entity]; len(h) > 0 && (!met || h[0].before(f.read[other][0])) {
-			first[KeyOf(entity.Key)] = entity
+		other, met := first[record.KeyOf(entity.Key)]
+		if h := f.read[entity]; len(h) > 0 && (!met || h[0].Before(f.read[other][0])) {
+			first[record.KeyOf(entity.Key)] = entity
 		}
 	}
 	return first
+}
+
+func (p person) knowledge() record.Knowledge { return record.NewKnowledge(p.History) }
+
+// onePatient is the default for a site's OnePatient. It takes nothing from the fold's allowance, whose chart would
+// otherwise be cut and counted by this reading and not by its own.
+func (s Site) onePatient(keys []string) (string, []event.Entity) {
+	if a := s.allowance(); a != nil {
+		s, _ = s.Within(a.read, Need{Kinds: CaseKinds})
+	}
+	f, err := s.family(keys[0])
+	if err != nil {
+		return "", nil
+	}
+	return f.wearerOfAll(keys), f.chains
+}
+
+// wearerOfAll gives the key of the patient who has all of some wristbands, or nothing.
+func (f *family) wearerOfAll(keys []string) string {
+	p := f.wearer(keys[0])
+	if p == nil || slices.ContainsFunc(keys, func(key string) bool { return f.wearer(key) != p }) {
+		return ""
+	}
+	return p.survivor
 }

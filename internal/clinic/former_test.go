@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -52,8 +53,8 @@ func TestAChartReadsAsItDidOnceALostStretchIsImported(t *testing.T) {
 
 func TestADoseThatIsImportedFromALostPageIsNotTakenForOneSinceTheLoss(t *testing.T) {
 	s := clinictest.New()
-	order := s.Write(1, "P", clinic.KindOrder, `{"drug":"morphine","every_h":4}`)
-	s.Write(1, "P", clinic.KindDose, `{"drug":"morphine","order":%q}`, order)
+	order := s.Write(1, "P", record.KindOrder, `{"drug":"morphine","every_h":4}`)
+	s.Write(1, "P", record.KindDose, `{"drug":"morphine","order":%q}`, order)
 	dose := &s.Entries[1]
 	lost := event.Spans{{Term: dose.Position.Term, From: 2, To: 9}} // the export was made before the rest
 	dose.After = event.FormerlyAt(dose.Position)

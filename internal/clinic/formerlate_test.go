@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/order"
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
@@ -140,7 +141,7 @@ func TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported(t *testi
 			importAsNew(s, func(seq uint32) bool { return lost>>(seq-1)&1 == 1 })
 			p := patient(t, s, "P")
 			alerted := func(remedy string) bool {
-				return slices.ContainsFunc(p.Alerts, func(a clinic.Alert) bool { return strings.HasPrefix(a.Remedy, remedy) })
+				return slices.ContainsFunc(p.Alerts, func(a record.Alert) bool { return strings.HasPrefix(a.Remedy, remedy) })
 			}
 			if (p.Triage.Category != "red") != alerted("Triage again") || (p.Place.Ward != "C") != alerted("Record a move") {
 				t.Errorf("with %05b lost, and the clock set back %v, it is %s in %s, with %v", lost, setBack, p.Triage.Category, p.Place.Ward, p.Alerts)
@@ -173,9 +174,9 @@ func TestAClockThatWasSetBackAtARestartRaisesNoAlertIfTheOrderIsPlain(t *testing
 
 func TestAThinnedChainKeepsAFirstRecordThatWasImportedAsNew(t *testing.T) {
 	s := clinictest.New()
-	first := s.Write(1, "P", clinic.KindNote, `{"text":"a"}`)
+	first := s.Write(1, "P", record.KindNote, `{"text":"a"}`)
 	for range 400 {
-		s.Write(2, "P", clinic.KindNote, `{"text":"b"}`)
+		s.Write(2, "P", record.KindNote, `{"text":"b"}`)
 	}
 	importAsNew(s, func(seq uint32) bool { return seq <= 200 })
 	for name, need := range map[string]clinic.Need{"a list": {Kinds: clinic.CaseKinds}, "a long chart": {Weight: 10_000}} {

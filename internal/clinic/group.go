@@ -7,6 +7,9 @@ import (
 	"unicode"
 
 	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 const (
@@ -38,7 +41,7 @@ var (
 
 // parseGroup reads forms such as O+, "A pos", "B-ve" and "AB Rh(D) NEGATIVE".
 func parseGroup(written string) (g group, ok bool) {
-	plain := strings.Join(strings.FieldsFunc(Fold(written), func(r rune) bool {
+	plain := strings.Join(strings.FieldsFunc(words.Fold(written), func(r rune) bool {
 		return unicode.IsSpace(r) || strings.ContainsRune("().:", r)
 	}), "")
 	plain = withoutAny(plain, "bloodgroup", "bloodtype", "groupe", "group", "grupo", "type")
@@ -73,10 +76,10 @@ func withoutAny(text string, prefixes ...string) string {
 }
 
 // unreadGroup reports whether a text gives a group that is not understood, where a blank or "unknown" gives none.
-func unreadGroup(written string) bool { return !isUnknown(written) && !IsBloodGroup(written) }
+func unreadGroup(written string) bool { return !words.IsUnknown(written) && !IsBloodGroup(written) }
 
 // isGroup is the form of a field that has a blood group.
-func isGroup(v gjson.Result) bool { return isText(v) && !unreadGroup(text(v)) }
+func isGroup(v gjson.Result) bool { return record.IsText(v) && !unreadGroup(record.Text(v)) }
 
 // sameGroup compares groups by their meaning or, where one cannot be read, as they are written.
 func sameGroup(a, b string) bool {
@@ -85,14 +88,14 @@ func sameGroup(a, b string) bool {
 	return xKnown && yKnown && x == y || strings.EqualFold(a, b)
 }
 
-func writtenGroup(r *Record) string { return r.Field("blood_group") }
+func writtenGroup(r *record.Record) string { return r.Field("blood_group") }
 
-// groupings gives the registrations that give a blood group, or clear it.
+// groupingsOf gives the registrations that give a blood group, or clear it.
 // One that says "unknown" counts only as a change of a group that its author had seen.
-func (h history) groupings() (found history) {
-	for _, r := range h.of(KindRegister) {
-		changes := len(found) > 0 && !r.admits() && r.band() == found.last().band() && r.knew(found.last())
-		if group := writtenGroup(r); !isUnknown(group) || r.clears("blood_group") || group != "" && changes {
+func groupingsOf(h record.History) (found record.History) {
+	for _, r := range h.Of(record.KindRegister) {
+		changes := len(found) > 0 && !r.Admits() && r.Band() == found.Last().Band() && r.Knew(found.Last())
+		if group := writtenGroup(r); !words.IsUnknown(group) || r.Clears("blood_group") || group != "" && changes {
 			found = append(found, r)
 		}
 	}
@@ -101,23 +104,23 @@ func (h history) groupings() (found history) {
 
 // currentGroups is current, for groupings. An arrival replaces no group that is given, since it may be somebody else's,
 // and nobody's group changes between two stays.
-func (k knowledge) currentGroups(groupings history) history {
-	unreplaced := k.current(groupings)
-	fromPaper := k.newGroupsFromPaper(groupings)
-	k.blindArrivals = true
-	return slices.DeleteFunc(weave(k.current(groupings), fromPaper), func(r *Record) bool {
-		return isUnknown(writtenGroup(r)) && (!slices.Contains(unreplaced, r) || len(fromPaper) > 0 && r.before(fromPaper.last()))
+func currentGroups(k record.Knowledge, groupings record.History) record.History {
+	unreplaced := k.Current(groupings)
+	fromPaper := newGroupsFromPaper(k, groupings)
+	k.BlindArrivals = true
+	return slices.DeleteFunc(record.Weave(k.Current(groupings), fromPaper), func(r *record.Record) bool {
+		return words.IsUnknown(writtenGroup(r)) && (!slices.Contains(unreplaced, r) || len(fromPaper) > 0 && r.Before(fromPaper.Last()))
 	})
 }
 
 // newGroupsFromPaper gives the backdated arrivals with a group that nobody has yet given, or written knowing. A change that is
 // dated later was not about those, as it may have been about a paper that repeats an earlier record.
-func (k knowledge) newGroupsFromPaper(groupings history) (found history) {
-	groupings = tail(groupings, leastReach)
+func newGroupsFromPaper(k record.Knowledge, groupings record.History) (found record.History) {
+	groupings = record.Tail(groupings, record.LeastReach)
 	for i, r := range groupings {
-		repeats := func(earlier *Record) bool { return sameGroup(writtenGroup(earlier), writtenGroup(r)) }
-		changes := func(later *Record) bool { return !later.admits() && k.saw(later, r) }
-		if r.admits() && r.doneEarlier() && !isUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
+		repeats := func(earlier *record.Record) bool { return sameGroup(writtenGroup(earlier), writtenGroup(r)) }
+		changes := func(later *record.Record) bool { return !later.Admits() && k.Saw(later, r) }
+		if r.Admits() && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
 			found = append(found, r)
 		}
 	}
@@ -132,20 +135,22 @@ func completes(full, part string) bool {
 }
 
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
-func (in *inbox) bloodGroup(k knowledge, groupings history) (group string, withheld bool) {
-	current := k.currentGroups(groupings)
+func bloodGroup(in *record.Inbox, k record.Knowledge, groupings record.History) (group string, withheld bool) {
+	current := currentGroups(k, groupings)
 	if len(current) == 0 {
 		return "", false
 	}
-	shown := writtenGroup(current.last())
+	shown := writtenGroup(current.Last())
 	for _, r := range current {
 		if completes(writtenGroup(r), shown) {
 			shown = writtenGroup(r)
 		}
 	}
-	differs := func(r *Record) bool { return !sameGroup(shown, writtenGroup(r)) && !completes(shown, writtenGroup(r)) }
+	differs := func(r *record.Record) bool {
+		return !sameGroup(shown, writtenGroup(r)) && !completes(shown, writtenGroup(r))
+	}
 	if slices.ContainsFunc(current, differs) {
-		in.raise(AlertGroup, "Records disagree on the blood group", current, func(r *Record) string {
+		in.Raise(record.AlertGroup, "Records disagree on the blood group", current, func(r *record.Record) string {
 			return cmp.Or(writtenGroup(r), "removed")
 		})
 		return "", true

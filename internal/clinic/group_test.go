@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestGroupsAreReadAsLabelsWriteThem(t *testing.T) {
@@ -44,8 +45,8 @@ func TestAGroupNeverPassesForCompatibleUnread(t *testing.T) {
 		if len(said) != 2*min(len(c.want), 1) || c.want != "" && strings.Count(strings.Join(said, ""), c.want) != 2 {
 			t.Errorf("%s into %s: the warning and the alert are %q", c.unit, c.patient, said)
 		}
-		for group, r := range map[string]*clinic.Record{c.patient: p.Timeline[0], c.unit: unit(t, s).Timeline[0]} {
-			equal(t, r.Describe(), strings.Contains(r.Describe(), "Not understood"), !clinic.IsBloodGroup(group))
+		for group, r := range map[string]*record.Record{c.patient: p.Timeline[0], c.unit: unit(t, s).Timeline[0]} {
+			equal(t, clinic.Describe(r), strings.Contains(clinic.Describe(r), "Not understood"), !clinic.IsBloodGroup(group))
 		}
 	}
 }

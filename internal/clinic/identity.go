@@ -2,9 +2,9 @@ package clinic
 
 import (
 	"cmp"
-	"slices"
 
-	"github.com/tidwall/gjson"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // An Identity is who a patient is.
@@ -27,9 +27,9 @@ func (id *Identity) fields() map[string]*string {
 }
 
 // identityIn reads the fields that a registration gives.
-func identityIn(r *Record) Identity {
+func identityIn(r *record.Record) Identity {
 	return Identity{
-		Name:       cmp.Or(r.Field("name"), r.fhirName()),
+		Name:       cmp.Or(r.Field("name"), fhirName(r)),
 		Alias:      r.Field("alias"),
 		Sex:        r.Field("sex", "gender"),
 		Age:        r.Field("age"),
@@ -51,8 +51,8 @@ func (id *Identity) take(newer Identity) {
 }
 
 // Update empties the fields that a registration clears, and takes those that it gives.
-func (id *Identity) Update(r *Record) {
-	for _, name := range r.cleared() {
+func (id *Identity) Update(r *record.Record) {
+	for _, name := range r.Cleared() {
 		if field := id.fields()[name]; field != nil {
 			*field = ""
 		}
@@ -60,26 +60,12 @@ func (id *Identity) Update(r *Record) {
 	id.take(identityIn(r))
 }
 
-// cleared gives the fields that a registration empties. It must list them, since a blank field is an absent one.
-func (r *Record) cleared() (names []string) {
-	r.get("clear").ForEach(func(_, name gjson.Result) bool {
-		names = append(names, name.String())
-		return true
-	})
-	return names
-}
-
-func (r *Record) clears(field string) bool { return slices.Contains(r.cleared(), field) }
-
-// admits reports whether a registration says that someone has arrived, where others may only change a patient's details.
-func (r *Record) admits() bool { return r.Field("admit") == "true" }
-
 // particulars puts a registration in words.
-func particulars(r *Record) string {
+func particulars(r *record.Record) string {
 	id := identityIn(r)
-	return joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, labelled("age", id.Age), labelled("born", id.Born),
-		labelled("group", id.BloodGroup), labelled("ward", r.Field("ward")), id.Complaint, r.fhirDeath(),
-		labelled("allergies:", r.Field(allergyFields...)), labelled("removed:", spaced(joined(", ", r.cleared()...))))
+	return words.Joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, words.Labelled("age", id.Age), words.Labelled("born", id.Born),
+		words.Labelled("group", id.BloodGroup), words.Labelled("ward", r.Field("ward")), id.Complaint, fhirDeath(r),
+		words.Labelled("allergies:", r.Field(allergyFields...)), words.Labelled("removed:", words.Spaced(words.Joined(", ", r.Cleared()...))))
 }
 
 // A Naming is what the registrations of one wristband call a patient, whichever others it is merged with.
@@ -98,20 +84,20 @@ func (f *family) namings() map[string]Naming {
 		namings[band] = n
 	}
 	for _, p := range f.people {
-		for _, r := range p.history {
-			if r.Kind != KindRegister {
+		for _, r := range p.History {
+			if r.Kind != record.KindRegister {
 				continue
 			}
-			if r.Struck || r.refiled != "" {
-				withdraw(KeyOf(r.writtenKey(PatientType)), identityIn(r))
+			if r.Struck || r.Refiled != "" {
+				withdraw(record.KeyOf(r.WrittenKey(record.PatientType)), identityIn(r))
 			}
 			if r.Struck {
 				continue
 			}
-			id := cmp.Or(standing[r.band()], &Identity{})
-			standing[r.band()] = id
-			if len(r.cleared()) > 0 {
-				withdraw(r.band(), *id)
+			id := cmp.Or(standing[r.Band()], &Identity{})
+			standing[r.Band()] = id
+			if len(r.Cleared()) > 0 {
+				withdraw(r.Band(), *id)
 			}
 			id.Update(r)
 		}

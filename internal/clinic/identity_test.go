@@ -8,6 +8,8 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -23,7 +25,7 @@ func substances(p *clinic.Patient) (found []string) {
 	return found
 }
 
-func openKinds(alerts []clinic.Alert) (kinds []string) {
+func openKinds(alerts []record.Alert) (kinds []string) {
 	for _, a := range alerts {
 		if !a.Acknowledged {
 			kinds = append(kinds, a.Kind)
@@ -60,9 +62,9 @@ func TestEverySpellingOfAWristbandIsOneChart(t *testing.T) {
 		}
 		equal(t, spelling+": the board", boardOf(t, site(s), spelling, ""), []string{"P-104"})
 	}
-	equal(t, "composed and decomposed", clinic.KeyOf("É-1"), clinic.KeyOf("e\u0301-1"))
+	equal(t, "composed and decomposed", record.KeyOf("É-1"), record.KeyOf("e\u0301-1"))
 	for _, pair := range [][2]string{{"1-23", "12-3"}, {"0417", "417"}, {"P-104", "P-1040"}, {"É-1", "E-1"}, {"A-B1", "AB-1"}} {
-		equal(t, pair[0]+" is "+pair[1], clinic.KeyOf(pair[0]) == clinic.KeyOf(pair[1]), false)
+		equal(t, pair[0]+" is "+pair[1], record.KeyOf(pair[0]) == record.KeyOf(pair[1]), false)
 	}
 }
 
@@ -86,7 +88,7 @@ func TestFoldJoinsTheFormsOfALetter(t *testing.T) {
 		{"İpek Işık", "ipek isik"}, {"Οδυσσέας", "ΟΔΥΣΣΕΑΣ"}, {"Алёна", "алена"}, {"أَحْمَد", "احمد"}, {"فاطمة", "فاطمه"},
 		{"علی کریم", "علي كريم"}, {"محـــمد", "محمد"}, {"שָׁלוֹם", "שלומ"}, {"タナカ", "たなか"}, {"ﾀﾅｶ", "タナカ"}, {"O’Brien", "obrien"}, {"٤٢", "42"},
 	} {
-		equal(t, pair[0], clinic.Fold(pair[0]), clinic.Fold(pair[1]))
+		equal(t, pair[0], words.Fold(pair[0]), words.Fold(pair[1]))
 	}
 }
 
@@ -192,7 +194,7 @@ func TestARegistrationCanEmptyAField(t *testing.T) {
 	s.Write(2, "P", "register", `{"clear":["age","blood_group"],"name":null}`)
 	p := patient(t, s, "P")
 	equal(t, "identity", p.Identity, clinic.Identity{Name: "Imani"})
-	equal(t, "line", p.Timeline[1].Describe(), "Registered: removed: age, blood group")
+	equal(t, "line", clinic.Describe(p.Timeline[1]), "Registered: removed: age, blood group")
 }
 
 func TestUndoingAMergeAsksWhoseTheLaterRecordsAre(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -32,12 +33,12 @@ func (Care) HasSpellings(entity event.Entity) bool {
 
 // Routine implements census.Care.
 func (Care) Routine(kind string) bool {
-	return slices.Contains([]string{KindVitals, KindNote, KindDose, KindOrder, KindTriage, KindSurgery, KindAllergy}, KindOf(kind))
+	return slices.Contains([]string{record.KindVitals, record.KindNote, record.KindDose, record.KindOrder, record.KindTriage, record.KindSurgery, record.KindAllergy}, record.KindOf(kind))
 }
 
 // Essential implements census.Care. Releases up to 0.5.0 marked no move, and an early chart does not wait for the pages of theirs.
 func (Care) Essential(kind string) bool {
-	return slices.Contains(EssentialKinds, KindOf(kind)) && KindOf(kind) != KindMove
+	return slices.Contains(record.EssentialKinds, record.KindOf(kind)) && record.KindOf(kind) != record.KindMove
 }
 
 // Edition implements census.Care. Releases up to 0.5.0 went by each entry's mark alone.
@@ -45,8 +46,8 @@ func (Care) Edition() int { return 1 }
 
 // Attachment implements census.Care.
 func (Care) Attachment(kind string) bool {
-	_, known := knownKinds[KindOf(kind)]
-	return !known || KindOf(kind) == KindNote
+	_, known := record.KnownKinds[record.KindOf(kind)]
+	return !known || record.KindOf(kind) == record.KindNote
 }
 
 type judge struct {
@@ -63,11 +64,11 @@ func (j *judge) Use(entity event.Entity, history census.History) (census.Use, er
 	if j.zoneNamed != nil {
 		site.Zone = j.zoneNamed(history.Zone)
 	}
-	switch TypeOf(entity) {
-	case PatientType:
+	switch record.TypeOf(entity) {
+	case record.PatientType:
 		site, _ = site.Within(history.Read, Need{Kinds: useKinds})
 		return site.useOfPatient(entity.Key)
-	case UnitType:
+	case record.UnitType:
 		site, _ = site.Within(history.Read, Need{})
 		return site.useOfUnit(entity.Key)
 	}
@@ -75,7 +76,7 @@ func (j *judge) Use(entity event.Entity, history census.History) (census.Use, er
 }
 
 // useKinds are the records that say whether a patient is in care, and which units did not suit them.
-var useKinds = slices.Concat(whereaboutsKinds, custodyKinds)
+var useKinds = slices.Concat(whereaboutsKinds, record.CustodyKinds)
 
 func (s Site) useOfPatient(key string) (use census.Use, err error) {
 	f, err := s.family(key)
@@ -88,10 +89,10 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
 		}
-		if err := in.mismatches(p.knowledge(), *p); err != nil {
+		if err := mismatches(in, p.knowledge(), *p); err != nil {
 			return use, err
 		}
-		for _, unit := range p.unsuitedUnits(in.alerts) {
+		for _, unit := range p.unsuitedUnits(in.Alerts) {
 			use.Charts = slices.Concat(use.Charts, s.Kin(unit))
 		}
 	}
@@ -99,19 +100,19 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 }
 
 // unsuitedUnits gives the units of the transfusions that have an open alert of a mismatch.
-func (p person) unsuitedUnits(alerts []Alert) (units []event.Entity) {
+func (p person) unsuitedUnits(alerts []record.Alert) (units []event.Entity) {
 	raised := map[event.ID]bool{}
 	for _, alert := range alerts {
-		if alert.Kind == AlertMismatch && !alert.Acknowledged {
+		if alert.Kind == record.AlertMismatch && !alert.Acknowledged {
 			raised[alert.Events[0]] = true
 		}
 	}
-	for _, r := range p.of(KindTransfusion) {
+	for _, r := range p.Of(record.KindTransfusion) {
 		if raised[r.ID] {
 			units = append(units, r.Entities...)
 		}
 	}
-	return slices.DeleteFunc(units, func(e event.Entity) bool { return TypeOf(e) != UnitType })
+	return slices.DeleteFunc(units, func(e event.Entity) bool { return record.TypeOf(e) != record.UnitType })
 }
 
 func (s Site) useOfUnit(key string) (use census.Use, err error) {
@@ -127,6 +128,6 @@ func (s Site) useOfUnit(key string) (use census.Use, err error) {
 // InStock reports whether the unit can still be given, whether or not it is in the cold store.
 func (u *Unit) InStock() bool { return u.Fate == FateInStock || u.Fate == FateOut }
 
-func anyOpen(alerts []Alert) bool {
-	return slices.ContainsFunc(alerts, func(a Alert) bool { return !a.Acknowledged })
+func anyOpen(alerts []record.Alert) bool {
+	return slices.ContainsFunc(alerts, func(a record.Alert) bool { return !a.Acknowledged })
 }

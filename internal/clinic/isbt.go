@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"strings"
+
+	"lifeboat/internal/clinic/words"
 )
 
 const (
@@ -45,7 +47,7 @@ func CheckCharacter(number string) byte {
 
 // UnitKey is the key of one product made from a donation. It takes the product code as typed, or as scanned after "=<".
 func UnitKey(donation, productCode string) string {
-	return joined("-", donation, strings.TrimPrefix(compact(productCode), "=<"))
+	return words.Joined("-", donation, strings.TrimPrefix(compact(productCode), "=<"))
 }
 
 // UnitKeyOf gives the key that something typed or scanned names. That is a donation number, or a key as Lifeboat shows
@@ -92,16 +94,16 @@ func Unchecked(input string) []string {
 // isOwnLabel is false of a scan of an ISBT 128 bar code, and of a donation number that was typed wrongly.
 func isOwnLabel(written string) bool {
 	const mostDigits = 8 // in a row
-	for run := range strings.FieldsFuncSeq(written, func(r rune) bool { return !strings.ContainsRune(digits, r) }) {
+	for run := range strings.FieldsFuncSeq(written, func(r rune) bool { return !strings.ContainsRune(words.Digits, r) }) {
 		if len(run) > mostDigits {
 			return false
 		}
 	}
-	nearlyDonation := len(written) >= donationLength-1 && only(written, isbtAlphabet)
+	nearlyDonation := len(written) >= donationLength-1 && words.Only(written, isbtAlphabet)
 	return written != "" && !strings.ContainsAny(written[:1], "=&") && !nearlyDonation
 }
 
 // compact gives a label in capitals and the digits 0 to 9, with no spaces.
 func compact(written string) string {
-	return strings.ToUpper(strings.Join(strings.Fields(Fold(written)), ""))
+	return strings.ToUpper(strings.Join(strings.Fields(words.Fold(written)), ""))
 }

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
-// Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.
-func Observation(kind string) bool { return KindOf(kind) == KindVitals || KindOf(kind) == KindNote }
-
 // Amends reports whether a kind is one of those that take earlier records off a chart.
-func Amends(kind string) bool { return KindOf(kind) == KindCorrection || KindOf(kind) == KindSplit }
+func Amends(kind string) bool {
+	return record.KindOf(kind) == record.KindCorrection || record.KindOf(kind) == record.KindSplit
+}
 
 // Keep implements census.Care. A ward's own chart loses only old observations, so that it folds to the same state as
 // the whole one. Another ward's loses them all, and the drugs that are finished with.
@@ -21,17 +21,17 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 	observations := 0
 	for i := range slices.Backward(history) {
 		e := &history[i]
-		if Observation(e.Kind) {
+		if record.Observation(e.Kind) {
 			observations++
 		}
-		keep[i] = !Observation(e.Kind) || observations <= recent || e.Position.Seq == 0
+		keep[i] = !record.Observation(e.Kind) || observations <= recent || e.Position.Seq == 0
 	}
-	var first openers
+	var first record.Openers
 	for i := range history {
-		keep[i] = first.has(i, &history[i]) || keep[i]
+		keep[i] = first.Has(i, &history[i]) || keep[i]
 	}
 	switch {
-	case TypeOf(entity) != PatientType:
+	case record.TypeOf(entity) != record.PatientType:
 		return slices.Repeat([]bool{true}, len(history))
 	case recent == 0:
 		return withoutFinishedDrugs(entity, history, keep)
@@ -44,7 +44,7 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 
 // Lapses implements census.Care.
 func (Care) Lapses(entity event.Entity, kind string) bool {
-	return TypeOf(entity) == PatientType && Observation(kind)
+	return record.TypeOf(entity) == record.PatientType && record.Observation(kind)
 }
 
 // Abridger implements census.Care.
@@ -53,7 +53,9 @@ func (Care) Abridger(entity event.Entity, recent int) event.Thinner {
 	return newAbridger(entity, Need{Weight: foldWeight, Lines: max(recent, attachments)}, 0).thin
 }
 
-func ties(e event.Entry) bool { return KindOf(e.Kind) == KindMerge || KindOf(e.Kind) == KindSplit }
+func ties(e event.Entry) bool {
+	return record.KindOf(e.Kind) == record.KindMerge || record.KindOf(e.Kind) == record.KindSplit
+}
 
 // keepAfterTies marks what soon followed a merge or a split. If that was a mistake, staff must sort those records.
 func keepAfterTies(history []event.Entry, keep []bool) {
@@ -70,7 +72,7 @@ func keepAfterTies(history []event.Entry, keep []bool) {
 // alone folds one chain as if no other existed.
 func alone(entity event.Entity, history []event.Entry) *Patient {
 	p, _ := Site{Read: func(other event.Entity) ([]event.Entry, error) { // reading cannot fail
-		if other.Key != entity.Key || TypeOf(other) != PatientType {
+		if other.Key != entity.Key || record.TypeOf(other) != record.PatientType {
 			return nil, nil
 		}
 		return history, nil
@@ -81,19 +83,19 @@ func alone(entity event.Entity, history []event.Entry) *Patient {
 // datedByDay reports whether an entry's time of care is a date alone. Its order among the others then depends on the
 // site's zone, which Keep does not know.
 func datedByDay(e event.Entry) bool {
-	r := recordOf(&e)
-	inUTC := r.readTime()
+	r := record.RecordOf(&e)
+	inUTC := r.ReadTime()
 	if inUTC == 0 {
 		return false
 	}
-	r.zone = time.FixedZone("", 1)
-	return r.readTime() != inUTC
+	r.Zone = time.FixedZone("", 1)
+	return r.ReadTime() != inUTC
 }
 
 // keepLatestSignsInAnyZone also marks the latest of the readings that have a date alone, and the latest of the rest.
 func keepLatestSignsInAnyZone(entity event.Entity, history []event.Entry, keep []bool) {
 	keepLatestSigns(entity, history, keep, func(event.Entry) bool { return true })
-	if slices.ContainsFunc(history, func(e event.Entry) bool { return KindOf(e.Kind) == KindVitals && datedByDay(e) }) {
+	if slices.ContainsFunc(history, func(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindVitals && datedByDay(e) }) {
 		keepLatestSigns(entity, history, keep, datedByDay)
 		keepLatestSigns(entity, history, keep, func(e event.Entry) bool { return !datedByDay(e) })
 	}
@@ -104,7 +106,7 @@ func keepLatestSignsInAnyZone(entity event.Entity, history []event.Entry, keep [
 func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool, among func(event.Entry) bool) {
 	shown := map[event.ID]bool{}
 	others := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool {
-		return KindOf(e.Kind) != KindCorrection && (KindOf(e.Kind) != KindVitals || !among(e))
+		return record.KindOf(e.Kind) != record.KindCorrection && (record.KindOf(e.Kind) != record.KindVitals || !among(e))
 	})
 	for range 2 {
 		p := alone(entity, others)
@@ -132,16 +134,16 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 	if slices.ContainsFunc(history, ties) {
 		return keep // its orders may have their doses in another chain
 	}
-	if slices.ContainsFunc(history, func(e event.Entry) bool { return !Observation(e.Kind) && datedByDay(e) }) {
+	if slices.ContainsFunc(history, func(e event.Entry) bool { return !record.Observation(e.Kind) && datedByDay(e) }) {
 		return keep // which dose is the last, and which order or stay it is of, may depend on the zone
 	}
 	whole := alone(entity, history)
 	finished := finishedDrugs(whole)
 	thinned := slices.Clone(keep)
 	var kept []event.Entry
-	var first openers
+	var first record.Openers
 	for i := range history {
-		thinned[i] = first.has(i, &history[i]) || keep[i] && (history[i].Position.Seq == 0 || !finished[history[i].ID])
+		thinned[i] = first.Has(i, &history[i]) || keep[i] && (history[i].Position.Seq == 0 || !finished[history[i].ID])
 		if thinned[i] {
 			kept = append(kept, history[i])
 		}
@@ -162,7 +164,7 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 	for _, o := range p.Orders {
 		finished[o.ID] = !o.Open() && !o.Lapsed // correcting a discharge opens those again
 	}
-	for _, r := range history(p.Timeline).of(KindOrder) {
+	for _, r := range record.History(p.Timeline).Of(record.KindOrder) {
 		if finished[r.Ref("stop")] {
 			finished[r.ID] = true
 		}

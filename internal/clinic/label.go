@@ -1,6 +1,11 @@
 package clinic
 
-import "strings"
+import (
+	"strings"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
+)
 
 // A label is what a unit's key says, in the form in which keys are compared.
 type label struct {
@@ -25,7 +30,7 @@ func hasShape(text, shape string) bool {
 		return false
 	}
 	for i := range len(shape) {
-		fits := shape[i] != '9' && only(text[i:i+1], capitals) || shape[i] != 'A' && only(text[i:i+1], digits)
+		fits := shape[i] != '9' && words.Only(text[i:i+1], capitals) || shape[i] != 'A' && words.Only(text[i:i+1], words.Digits)
 		if !fits {
 			return false
 		}
@@ -38,7 +43,7 @@ func labelOf(key string) label {
 	written := strings.TrimPrefix(compact(key), "=")
 	donation := written[:min(len(written), donationLength)]
 	if !hasShape(donation, donationShape) {
-		return label{donation: KeyOf(key)}
+		return label{donation: record.KeyOf(key)}
 	}
 	code := written[donationLength:]
 	// Two flag digits, the check character, or both may come before the dash.

@@ -3,6 +3,8 @@ package clinic
 import (
 	"cmp"
 	"slices"
+
+	"lifeboat/internal/clinic/record"
 )
 
 // A drug's last dose is its last dose, whichever order it was given under.
@@ -28,7 +30,7 @@ func (c *drugChart) spreadDoses() {
 		if o.EveryH == 0 || o.Stopped {
 			continue
 		}
-		for _, d := range slices.Backward(tail(doses, leastReach)) {
+		for _, d := range slices.Backward(record.Tail(doses, record.LeastReach)) {
 			if c.putsOff(d, o) {
 				o.DueAt = max(o.DueAt, d.At+o.every())
 				break
@@ -56,13 +58,13 @@ func (c *drugChart) putsOff(d *Dose, o *Order) bool {
 	return sameRoute(route, o.Route) && under.EveryH == o.EveryH && c.amounts.same(under.Dose, o.Dose)
 }
 
-func (d *Dose) route() string { return d.record.Route() }
+func (d *Dose) route() string { return RouteOf(d.record) }
 
 // A Course is the doses of one drug that were given, in order of time.
 type Course struct {
 	// Drug is its name, as the last dose or that dose's order gives it.
 	Drug  string
-	Doses []*Record
+	Doses []*record.Record
 }
 
 // courses groups the doses that were given. One whose drug is not known stands alone.

@@ -3,14 +3,15 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.
 // The last four do only where they may show a return. On a tag so may doses.
 var whereaboutsKinds = []string{
-	KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge,
-	KindTriage, KindOrder, KindTransfusion, KindSurgery,
+	record.KindRegister, record.KindMove, record.KindDischarge, record.KindMerge, record.KindSplit, record.KindCorrection, record.KindAcknowledge,
+	record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery,
 }
 
 // Whereabouts is all that AnyInCare needs.
@@ -32,19 +33,19 @@ func (s Site) inCare(p *person) bool {
 }
 
 // stayOf folds only as much of a summary as rests on whereaboutsKinds. Its alerts have no texts.
-func (s Site) stayOf(p person) (Summary, *inbox) {
-	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Records: len(p.history)}
+func (s Site) stayOf(p person) (Summary, *record.Inbox) {
+	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Records: len(p.History)}
 	sum.Identity = p.identity()
 	sum.Withdrawn = s.withdrawn(p)
-	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	k := p.passage().knowledge
-	sum.Rivals = in.rivals(k, p)
+	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.survivor}, p.History)
+	k := p.passage().Knowledge
+	sum.Rivals = rivals(in, k, p)
 	if len(sum.Rivals) > 0 {
 		sum.Identity = eitherOf(sum.Rivals)
 	}
-	in.place(k, p, &sum)
-	in.treatedOnTag(p, &sum)
-	in.passedOverReturn(p, &sum)
-	sum.Alerts = in.alerts
+	place(in, k, p, &sum)
+	treatedOnTag(in, p, &sum)
+	passedOverReturn(in, p, &sum)
+	sum.Alerts = in.Alerts
 	return sum, in
 }

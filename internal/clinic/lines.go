@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,9 +17,9 @@ type Lines struct {
 
 	site     Site
 	reread   func(event.Entity, event.Thinner) error
-	chains   chains
-	timeline history            // what was kept of the chart
-	owns     func(*Record) bool // says whose a record is that was left out; nil if all are the chart's
+	chains   record.Chains
+	timeline record.History            // what was kept of the chart
+	owns     func(*record.Record) bool // says whose a record is that was left out; nil if all are the chart's
 }
 
 // Lines follows a fold that needed EveryClock. It is given what that kept of each chain, and a way to read one again
@@ -26,15 +27,15 @@ type Lines struct {
 func (s Site) Lines(of event.Entity, kept func(event.Entity) []event.Entry, reread func(event.Entity, event.Thinner) error) (*Lines, error) {
 	s.Read = func(e event.Entity) ([]event.Entry, error) { return kept(e), nil }
 	l := &Lines{site: s, reread: reread}
-	switch TypeOf(of) {
-	case PatientType:
+	switch record.TypeOf(of) {
+	case record.PatientType:
 		return l, l.ofPatient(of.Key)
-	case UnitType:
+	case record.UnitType:
 		return l, l.ofUnit(of.Key)
 	}
 	var err error
-	l.timeline, err = s.read(of)
-	l.chains = chains{of: l.timeline}
+	l.timeline, err = record.Site(s).ReadChain(of)
+	l.chains = record.Chains{of: l.timeline}
 	return l, err
 }
 
@@ -45,14 +46,14 @@ func (l *Lines) ofPatient(key string) error {
 	}
 	who := f.wearer(key)
 	l.chains = f.read
-	l.timeline = who.history
+	l.timeline = who.History
 	if len(f.people) > 1 {
-		moved := f.all.moves()
-		l.owns = func(r *Record) bool {
-			if into, named := moved[r.ID]; named && r.movable() {
-				r.refileTo(into)
+		moved := f.all.Moves()
+		l.owns = func(r *record.Record) bool {
+			if into, named := moved[r.ID]; named && r.Movable() {
+				r.RefileTo(into)
 			}
-			return slices.ContainsFunc(r.patientKeys(), func(key string) bool { return f.wearer(key) == who })
+			return slices.ContainsFunc(r.PatientKeys(), func(key string) bool { return f.wearer(key) == who })
 		}
 	}
 	return nil
@@ -61,9 +62,9 @@ func (l *Lines) ofPatient(key string) error {
 func (l *Lines) ofUnit(key string) error {
 	bags, err := l.site.donation(key)
 	for _, b := range bags {
-		if slices.ContainsFunc(b.chains.entities(), func(e event.Entity) bool { return e.Key == key }) {
+		if slices.ContainsFunc(b.chains.Entities(), func(e event.Entity) bool { return e.Key == key }) {
 			l.chains = b.chains
-			l.timeline = b.chains.together()
+			l.timeline = b.chains.Together()
 		}
 	}
 	return err
@@ -71,14 +72,14 @@ func (l *Lines) ofUnit(key string) error {
 
 // Reread is the chains that a visit reads again.
 func (l *Lines) Reread() []event.Entity {
-	return slices.DeleteFunc(l.chains.entities(), func(e event.Entity) bool { return l.site.allowance.chain(e) == nil })
+	return slices.DeleteFunc(l.chains.Entities(), func(e event.Entity) bool { return l.site.allowance().chain(e) == nil })
 }
 
 // Each visits the lines in order. A record is good only during its visit.
-func (l *Lines) Each(visit func(*Record)) (err error) {
-	kept := map[event.ID]*Record{} // nil for those that are another patient's
-	var sources []iter.Seq[*Record]
-	for _, entity := range l.chains.entities() {
+func (l *Lines) Each(visit func(*record.Record)) (err error) {
+	kept := map[event.ID]*record.Record{} // nil for those that are another patient's
+	var sources []iter.Seq[*record.Record]
+	for _, entity := range l.chains.Entities() {
 		for _, r := range l.chains[entity] {
 			kept[r.ID] = nil
 		}
@@ -87,7 +88,7 @@ func (l *Lines) Each(visit func(*Record)) (err error) {
 	for _, r := range l.timeline {
 		kept[r.ID] = r
 	}
-	struck := l.timeline.struck()
+	struck := l.timeline.Struck()
 	shown := map[event.ID]bool{} // of those that may be in two chains
 	for r := range weaveStreams(sources) {
 		if shown[r.ID] {
@@ -108,8 +109,8 @@ func (l *Lines) Each(visit func(*Record)) (err error) {
 }
 
 // chain yields all of one chain's records, and notes a failure to read them.
-func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*Record] {
-	abridged := l.site.allowance.chain(entity)
+func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*record.Record] {
+	abridged := l.site.allowance().chain(entity)
 	if abridged == nil {
 		return slices.Values(l.chains[entity])
 	}
@@ -117,13 +118,13 @@ func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*Record] {
 	if l.Share > 0 {
 		reread = l.rereadInShares
 	}
-	return func(yield func(*Record) bool) {
+	return func(yield func(*record.Record) bool) {
 		wanted := true
 		err := reread(entity, func(entries []event.Entry) []event.Entry {
 			for i := 0; wanted && i < len(entries); i++ {
-				r := NewRecord(&entries[i])
-				r.zone = l.site.Zone
-				r.wrongClock = abridged.wrong[r.ID]
+				r := record.NewRecord(&entries[i])
+				r.Zone = l.site.Zone
+				r.WrongClock = abridged.wrong[r.ID]
 				wanted = yield(r)
 			}
 			return entries[:0]
@@ -162,16 +163,16 @@ func (l *Lines) rereadInShares(entity event.Entity, show event.Thinner) error {
 }
 
 // weaveStreams is weaveAll for histories that are too long to keep, except that a record in two appears twice.
-func weaveStreams(all []iter.Seq[*Record]) iter.Seq[*Record] {
+func weaveStreams(all []iter.Seq[*record.Record]) iter.Seq[*record.Record] {
 	if len(all) == 1 {
 		return all[0]
 	}
-	return func(yield func(*Record) bool) {
+	return func(yield func(*record.Record) bool) {
 		next, stop := iter.Pull(weaveStreams(all[:len(all)/2]))
 		defer stop()
 		a, more := next()
 		for b := range weaveStreams(all[len(all)/2:]) {
-			for ; more && !b.before(a); a, more = next() {
+			for ; more && !b.Before(a); a, more = next() {
 				if !yield(a) {
 					return
 				}

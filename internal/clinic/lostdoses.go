@@ -3,6 +3,7 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -26,7 +27,7 @@ func (s Site) lastLoss(f *family) (last event.Position) {
 		last = lost[len(lost)-1].Last()
 	}
 	for _, r := range f.all {
-		if r.Kind == KindDose && r.Missing && !r.Struck && last.Before(r.Position) {
+		if r.Kind == record.KindDose && r.Missing && !r.Struck && last.Before(r.Position) {
 			last = r.Position
 		}
 	}
@@ -38,19 +39,19 @@ func (c *drugChart) doubtLostDoses(f *family) {
 	if len(f.writtenOff) == 0 && f.lastLoss.Seq == 0 {
 		return
 	}
-	lastDose := map[event.ID]*Record{}
+	lastDose := map[event.ID]*record.Record{}
 	for _, d := range c.byTime {
 		lastDose[d.Order] = d.record
 	}
-	sinceLoss := func(r *Record) bool { return r.Position.Seq == 0 || !r.place().Before(f.lastLoss) }
+	sinceLoss := func(r *record.Record) bool { return r.Position.Seq == 0 || !r.Place().Before(f.lastLoss) }
 	for i, r := range c.records {
-		known := history{r}
+		known := record.History{r}
 		if dose := lastDose[r.ID]; dose != nil {
 			known = append(known, dose)
 		}
-		outlived := len(known) == 1 && !r.returned() && f.writtenOff.Has(r.place())
+		outlived := len(known) == 1 && !r.Returned() && f.writtenOff.Has(r.Place())
 		o := &c.orders[i]
-		rulesOut := func(r *Record) bool { return sinceLoss(r) && o.leavesNoRoom(r, f.lastLoss) }
+		rulesOut := func(r *record.Record) bool { return sinceLoss(r) && o.leavesNoRoom(r, f.lastLoss) }
 		if o.Open() && (outlived || f.lastLoss.Seq != 0 && !slices.ContainsFunc(known, rulesOut)) {
 			o.DosesUnknown = true
 			o.DueAt = 0
@@ -61,19 +62,19 @@ func (c *drugChart) doubtLostDoses(f *family) {
 
 // leavesNoRoom reports whether an order or a dose that is later in the history than a loss rules out a dose there since.
 // A dose from paper, or either from a phone that was away, does only if it is dated within half an interval of its stamp.
-func (o *Order) leavesNoRoom(r *Record, lost event.Position) bool {
+func (o *Order) leavesNoRoom(r *record.Record, lost event.Position) bool {
 	at := r.Written()
-	if r.Kind == KindDose && r.doneEarlier() {
+	if r.Kind == record.KindDose && r.DoneEarlier() {
 		at = r.At()
-	} else if seen := r.entry.Seen.All; len(seen) > 0 && lost.Before(seen[len(seen)-1].Last()) {
+	} else if seen := r.Entry.Seen.All; len(seen) > 0 && lost.Before(seen[len(seen)-1].Last()) {
 		return true
 	}
-	return max(r.entry.Stamped*1000, r.Written())-at < max(o.every()/2, closeCare.Milliseconds())
+	return max(r.Entry.Stamped*1000, r.Written())-at < max(o.every()/2, record.CloseCare.Milliseconds())
 }
 
 // lostDoses raises those orders, since no board shows them as due. A loss after another dose is another alert.
-func (in *inbox) lostDoses(drugs *drugChart) {
+func lostDoses(in *record.Inbox, drugs *drugChart) {
 	for _, known := range drugs.doubted {
-		in.raise(AlertLost, "Doses of this order may be among records that are missing. Find out when it was last given", known, (*Record).Describe)
+		in.Raise(record.AlertLost, "Doses of this order may be among records that are missing. Find out when it was last given", known, Describe)
 	}
 }

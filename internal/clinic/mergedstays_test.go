@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestMergingADischargedDuplicateLeavesAReturnedPatientInCare(t *testing.T) {
@@ -63,7 +64,7 @@ func TestOneDeathOnASharedWristbandStopsNobodysDrugs(t *testing.T) {
 	p := patient(t, s, "P")
 	equal(t, "while it may be either", []any{p.InCare(), len(p.Due), p.Orders[0].Open()}, []any{true, 1, true})
 	for _, a := range p.Alerts {
-		if a.Kind == clinic.AlertIdentity {
+		if a.Kind == record.AlertIdentity {
 			s.Write(1, "P", "acknowledge", `{"alert":%q}`, a.ID)
 		}
 	}
@@ -74,7 +75,7 @@ func TestOneDeathOnASharedWristbandStopsNobodysDrugs(t *testing.T) {
 func TestAnEarlierOperationIsNoArrival(t *testing.T) {
 	s := admitted()
 	s.Write(1, "P", "surgery", `{"procedure":"laparotomy","at":%d}`, ago(s, 72*time.Hour))
-	equal(t, "the arrival", staysOf(t, s, "P")[0].Arrival.Kind, clinic.KindRegister)
+	equal(t, "the arrival", staysOf(t, s, "P")[0].Arrival.Kind, record.KindRegister)
 }
 
 func TestAnOutsideOrderIsWeighedAgainstAnOutsideAllergy(t *testing.T) {
@@ -141,7 +142,7 @@ func TestADeathAndALackOfAllergiesAreReadInOtherWords(t *testing.T) {
 	s.Write(0, "P", "surgery", `{"resourceType":"Procedure","code":{"text":"laparotomy"}}`)
 	p := patient(t, s, "P")
 	equal(t, "allergies", len(p.Allergies), 0)
-	mentions(t, "an operation's code", []string{p.Timeline[1].Describe()}, "laparotomy")
+	mentions(t, "an operation's code", []string{clinic.Describe(p.Timeline[1])}, "laparotomy")
 }
 
 func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {

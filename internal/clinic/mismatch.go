@@ -3,20 +3,23 @@ package clinic
 import (
 	"cmp"
 	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // mismatches raises each transfusion of a unit that does not suit the patient, as the records now stand. Whoever gave it
 // may have had no warning, if the unit's receipt or the patient's group reached them only afterwards.
-func (in *inbox) mismatches(k knowledge, p person) error {
-	transfusions := p.of(KindTransfusion)
+func mismatches(in *record.Inbox, k record.Knowledge, p person) error {
+	transfusions := p.Of(record.KindTransfusion)
 	if len(transfusions) == 0 {
 		return nil
 	}
-	groups := k.currentGroups(p.groupings()).values(writtenGroup) // all of them, since one that is disputed may be the true one
+	groups := currentGroups(k, groupingsOf(p.History)).Values(writtenGroup) // all of them, since one that is disputed may be the true one
 	if len(groups) == 0 {
 		return nil
 	}
-	check := groupCheck{site: in.site, groups: groups, bags: map[string]*bag{}, reasons: map[*bag]string{}}
+	check := groupCheck{site: Site(in.Site), groups: groups, bags: map[string]*bag{}, reasons: map[*bag]string{}}
 	for _, r := range transfusions {
 		var reasons []string
 		for _, label := range r.Units() {
@@ -26,8 +29,8 @@ func (in *inbox) mismatches(k knowledge, p person) error {
 			}
 			reasons = append(reasons, reason)
 		}
-		if why := joined(" ", slices.Compact(reasons)...); why != "" {
-			in.raise(AlertMismatch, why+" Check the patient for a reaction", history{r}, (*Record).Describe)
+		if why := words.Joined(" ", slices.Compact(reasons)...); why != "" {
+			in.Raise(record.AlertMismatch, why+" Check the patient for a reaction", record.History{r}, Describe)
 		}
 	}
 	return nil
@@ -80,14 +83,14 @@ func (b *bag) readings() (units []Unit) {
 	all := b.own
 	for _, slip := range b.slips {
 		if slip.received() {
-			all = weave(all, slip.own)
+			all = record.Weave(all, slip.own)
 		}
 	}
 	products := []string{b.contents.Product}
-	if disputed := receiptsGiving(all, productOf).values(productOf); len(disputed) > 1 {
+	if disputed := receiptsGiving(all, productOf).Values(productOf); len(disputed) > 1 {
 		products = disputed
 	}
-	for _, group := range receiptsGiving(all, groupOf).values(groupOf) {
+	for _, group := range receiptsGiving(all, groupOf).Values(groupOf) {
 		for _, product := range products {
 			units = append(units, Unit{Group: group, Product: product})
 		}

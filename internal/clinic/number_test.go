@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/words"
 )
 
 func TestANumberIsReadAsMeantOrRefused(t *testing.T) {
@@ -17,7 +18,7 @@ func TestANumberIsReadAsMeantOrRefused(t *testing.T) {
 		"1,125": "“1,125” could be read as 1.1250 or as 1125: write one of those",
 		"1 5":   "“1 5” is not a number", "1e3": "“1e3” is not a number", "1.2.3": "“1.2.3” is not a number", "": "“” is not a number",
 	} {
-		n, err := clinic.ParseNumber(typed)
+		n, err := words.ParseNumber(typed)
 		got := fmt.Sprint(n)
 		if err != nil {
 			got = err.Error()
@@ -39,7 +40,7 @@ func TestWhatIsUnlikelyIsQuestionedAndKept(t *testing.T) {
 		s := clinictest.New()
 		equal(t, "warning", warnings(t, s, c.kind, "%s", c.body), "Check: "+c.doubt+".")
 		s.Write(1, "P", c.kind, "%s", c.body)
-		equal(t, "line", patient(t, s, "P").Timeline[0].Describe(), c.line+". Check: "+c.doubt)
+		equal(t, "line", clinic.Describe(patient(t, s, "P").Timeline[0]), c.line+". Check: "+c.doubt)
 	}
 	equal(t, "an arrest", warnings(t, clinictest.New(), "vitals", `{"pulse":0,"systolic":0,"diastolic":0,"gcs":3}`), "")
 }

@@ -1,9 +1,12 @@
 package clinic
 
-import "lifeboat/internal/model/event"
+import (
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
 
 // OutcomeKinds are the records that an Outcome rests on.
-var OutcomeKinds = append([]string{KindMove, KindTriage, KindDischarge, KindOrder, KindDose, KindAllergy}, AmendingKinds...)
+var OutcomeKinds = append([]string{record.KindMove, record.KindTriage, record.KindDischarge, record.KindOrder, record.KindDose, record.KindAllergy}, AmendingKinds...)
 
 // An Outcome is what became of the patients, the orders and the blood on the charts that are folded together.
 type Outcome struct {
@@ -28,7 +31,7 @@ func (s Site) Outcome(entity event.Entity) (Outcome, error) {
 	case err != nil:
 	case f != nil:
 		o.addFamily(s, f)
-	case TypeOf(entity) == UnitType:
+	case record.TypeOf(entity) == record.UnitType:
 		o.Units, err = s.Donation(entity.Key)
 	}
 	return o, err
@@ -39,9 +42,9 @@ func (o *Outcome) addFamily(s Site, f *family) {
 	stays := map[*person]Summary{}
 	for _, p := range f.people {
 		stays[p], _ = s.stayOf(*p)
-		for _, r := range p.history {
-			if r.Kind == KindOrder && r.Struck && r.Field("stop") == "" {
-				o.Orders = append(o.Orders, r.Order())
+		for _, r := range p.History {
+			if r.Kind == record.KindOrder && r.Struck && r.Field("stop") == "" {
+				o.Orders = append(o.Orders, OrderOf(r))
 			}
 		}
 		drugs := p.drugChart()

@@ -4,26 +4,27 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // A Patient is a whole chart. Its lists are in history order and leave out what is struck; Timeline leaves out nothing.
 type Patient struct {
 	Summary
-	Orders       []Order   `json:"orders"`
-	Doses        []Dose    `json:"doses"`
-	Vitals       *Record   `json:"vitals,omitempty"` // the set that was taken last
-	Signs        []Sign    `json:"signs"`            // the latest of each sign, whichever set it is in
-	Surgeries    []*Record `json:"surgeries"`
-	Transfusions []*Record `json:"transfusions"`
-	Timeline     []*Record `json:"timeline,omitzero"`
+	Orders       []Order          `json:"orders"`
+	Doses        []Dose           `json:"doses"`
+	Vitals       *record.Record   `json:"vitals,omitempty"` // the set that was taken last
+	Signs        []Sign           `json:"signs"`            // the latest of each sign, whichever set it is in
+	Surgeries    []*record.Record `json:"surgeries"`
+	Transfusions []*record.Record `json:"transfusions"`
+	Timeline     []*record.Record `json:"timeline,omitzero"`
 	// ReportItems is what the latest stay's registrations have ticked for the daily report.
 	ReportItems []string `json:"report_items,omitempty"`
 	// Courses are the doses that were given, by drug.
 	Courses []Course `json:"-"`
 
 	movesMatterFrom int64
-	ordered         history // every order's record, struck ones too, since a reader may take Timeline away
+	ordered         record.History // every order's record, struck ones too, since a reader may take Timeline away
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -42,18 +43,18 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Orders:       drugs.orders,
 		Doses:        drugs.doses,
 		Courses:      drugs.courses(),
-		Surgeries:    s.Describe(who.operations()),
-		Transfusions: s.Describe(who.of(KindTransfusion)),
-		Timeline:     who.history,
+		Surgeries:    s.Describe(operations(who.History)),
+		Transfusions: s.Describe(who.Of(record.KindTransfusion)),
+		Timeline:     who.History,
 		ReportItems:  who.reportItems(),
 	}
 	p.movesMatterFrom = who.movesMatterFrom()
-	for _, r := range who.history {
-		if r.Kind == KindOrder {
+	for _, r := range who.History {
+		if r.Kind == record.KindOrder {
 			p.ordered = append(p.ordered, r)
 		}
 	}
-	vitals := who.passage().inCareOrder(who.ofThisStay(who.of(KindVitals)))
+	vitals := who.passage().InCareOrder(who.ofThisStay(who.Of(record.KindVitals)))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]
@@ -62,24 +63,29 @@ func (s Site) Patient(key string) (*Patient, error) {
 }
 
 // operations gives the surgery notes that stand, without the addenda to any that does not.
-func (h history) operations() history {
+func operations(h record.History) record.History {
 	gone := map[event.ID]bool{}
 	for _, r := range h {
-		if r.Kind == KindSurgery && (r.Struck || gone[r.Ref("addendum_to")]) {
+		if r.Kind == record.KindSurgery && (r.Struck || gone[r.Ref("addendum_to")]) {
 			gone[r.ID] = true
 		}
 	}
-	return slices.DeleteFunc(h.of(KindSurgery), func(r *Record) bool { return gone[r.ID] || gone[r.Ref("addendum_to")] })
+	return slices.DeleteFunc(h.Of(record.KindSurgery), func(r *record.Record) bool { return gone[r.ID] || gone[r.Ref("addendum_to")] })
 }
 
 // sharedUnits tells a patient's carers when a unit that they gave is recorded in someone else too.
-func (in *inbox) sharedUnits(p person) error {
+func sharedUnits(in *record.Inbox, p person) error {
 	units := map[string]*Unit{}
-	byID := map[string]Alert{}
-	site := in.site
-	site.charted = p.family
+	byID := map[string]record.Alert{}
+	site := Site(in.Site)
+	site.OnePatient = func(keys []string) (string, []event.Entity) {
+		if slices.ContainsFunc(keys, func(key string) bool { return p.family.wearer(key) != nil }) {
+			return p.family.wearerOfAll(keys), p.family.chains
+		}
+		return Site(in.Site).onePatient(keys)
+	}
 	var given []string
-	for _, r := range p.of(KindTransfusion) {
+	for _, r := range p.Of(record.KindTransfusion) {
 		given = append(given, r.Units()...)
 	}
 	for _, key := range given {
@@ -91,13 +97,13 @@ func (in *inbox) sharedUnits(p person) error {
 			maps.Copy(units, donation)
 		}
 		for _, a := range units[key].Alerts {
-			if a.Kind == AlertUnit {
+			if a.Kind == record.AlertUnit {
 				byID[a.ID] = a
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		in.add(byID[id], func() string { return byID[id].Text })
+		in.Add(byID[id], func() string { return byID[id].Text })
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -226,7 +227,7 @@ func TestFHIRBodiesAreRead(t *testing.T) {
 	equal(t, "name", p.Name, "Ada N Okoro")
 	equal(t, "allergy", p.Allergies[0].Substance, "Peanut")
 	equal(t, "order", p.Orders[0].Drug+fmt.Sprint(" ", p.Orders[0].Stopped), "Aspirin true")
-	equal(t, "text", p.Timeline[3].Describe(), "Observation: Height 166.5 cm")
+	equal(t, "text", clinic.Describe(p.Timeline[3]), "Observation: Height 166.5 cm")
 }
 
 func FuzzAnyBodyFolds(f *testing.F) {
@@ -236,7 +237,7 @@ func FuzzAnyBodyFolds(f *testing.F) {
 	} {
 		f.Add(body)
 	}
-	kinds := append([]string{"vitals", "drug_dose", "surgery", "note", "move", "acknowledge", "x"}, clinic.EssentialKinds...)
+	kinds := append([]string{"vitals", "drug_dose", "surgery", "note", "move", "acknowledge", "x"}, record.EssentialKinds...)
 	f.Fuzz(func(t *testing.T, body string) {
 		if !json.Valid([]byte(body)) {
 			t.Skip()

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"lifeboat/internal/clinic/words"
 )
 
 // NamesDrug reports whether a drug's name has every word of one that is asked for, alone or as part of a longer word,
@@ -16,7 +18,7 @@ func NamesDrug(name, asked string) bool {
 	for _, wanted := range strings.FieldsFunc(asked, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
 		// Part of a word may be spelt otherwise than in the whole, as morp is in morphine, so it is also looked for as it stands.
 		lacking := slices.ContainsFunc(spellings(wanted), func(word string) bool { return !strings.Contains(spelt, word) })
-		if lacking && !strings.Contains(Fold(name), Fold(wanted)) {
+		if lacking && !strings.Contains(words.Fold(name), words.Fold(wanted)) {
 			return false
 		}
 	}
@@ -26,11 +28,11 @@ func NamesDrug(name, asked string) bool {
 // NamesPerson reports whether a text has every word of a name, in any order, as Fold compares them.
 func NamesPerson(text, asked string) bool {
 	between := func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }
-	words := strings.FieldsFunc(Fold(text), between)
-	for wanted := range strings.FieldsFuncSeq(Fold(asked), between) {
-		if !slices.Contains(words, wanted) {
+	terms := strings.FieldsFunc(words.Fold(text), between)
+	for wanted := range strings.FieldsFuncSeq(words.Fold(asked), between) {
+		if !slices.Contains(terms, wanted) {
 			return false
 		}
 	}
-	return len(words) > 0
+	return len(terms) > 0
 }

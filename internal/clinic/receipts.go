@@ -4,62 +4,53 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
-func groupOf(r *Record) string { return r.Field("group") }
+func groupOf(r *record.Record) string { return r.Field("group") }
 
-func expiryOf(r *Record) string { return asWritten(r.get("expires")) }
+func expiryOf(r *record.Record) string { return record.AsWritten(r.Get("expires")) }
 
 // receiptsGiving gives the receipts with some value that nobody has knowingly replaced. More than one must agree.
-func receiptsGiving(h history, value func(*Record) string) history {
-	return knowledge{}.current(slices.DeleteFunc(h.of(KindBloodReceive), func(r *Record) bool { return value(r) == "" }))
+func receiptsGiving(h record.History, value func(*record.Record) string) record.History {
+	return record.Knowledge{}.Current(slices.DeleteFunc(h.Of(record.KindBloodReceive), func(r *record.Record) bool { return value(r) == "" }))
 }
 
 // standingReceipts gives those that a unit's group, product or expiry rests on.
-func standingReceipts(h history) history {
+func standingReceipts(h record.History) record.History {
 	return slices.Concat(receiptsGiving(h, expiryOf), receiptsGiving(h, productOf), receiptsGiving(h, groupOf))
 }
 
-// values gives the different values that some records have, up to more than any real dispute has.
-func (h history) values(value func(*Record) string) (values []string) {
-	const most = 64
-	for _, r := range slices.Backward(h) {
-		if v := value(r); len(values) < most && !slices.Contains(values, v) {
-			values = append(values, v)
-		}
-	}
-	slices.Reverse(values)
-	return values
-}
-
 // disputedReceipts raises receipts that disagree. Meanwhile the unit has no group, either product, and the first expiry.
-func (in *inbox) disputedReceipts(u *Unit, h history) {
+func disputedReceipts(in *record.Inbox, u *Unit, h record.History) {
 	groups := receiptsGiving(h, groupOf)
-	if slices.ContainsFunc(groups, func(r *Record) bool { return !sameGroup(groupOf(r), groupOf(groups[0])) }) {
-		in.raise(AlertGroup, "Receipts disagree on the group of unit "+u.Key, groups, groupOf).Remedy = remedies[AlertReceipt]
+	if slices.ContainsFunc(groups, func(r *record.Record) bool { return !sameGroup(groupOf(r), groupOf(groups[0])) }) {
+		in.Raise(record.AlertGroup, "Receipts disagree on the group of unit "+u.Key, groups, groupOf).Remedy = record.Remedies[record.AlertReceipt]
 		u.Group = ""
 	}
-	var disputed history
-	if products := receiptsGiving(h, productOf); products.differ(productOf) {
+	var disputed record.History
+	if products := receiptsGiving(h, productOf); products.Differ(productOf) {
 		disputed = products
-		u.Product = strings.Join(products.values(productOf), " or ")
+		u.Product = strings.Join(products.Values(productOf), " or ")
 	}
 	if expiries := receiptsGiving(h, expiryOf); u.takeFirstExpiry(expiries) {
-		disputed = weave(disputed, expiries)
+		disputed = record.Weave(disputed, expiries)
 	}
 	if len(disputed) > 0 {
-		in.raise(AlertReceipt, "Receipts disagree on the product or the expiry of unit "+u.Key, disputed, func(r *Record) string {
-			return joined(", ", spaced(productOf(r)), labelled("expires", in.site.expiryInWords(r)))
+		in.Raise(record.AlertReceipt, "Receipts disagree on the product or the expiry of unit "+u.Key, disputed, func(r *record.Record) string {
+			return words.Joined(", ", words.Spaced(productOf(r)), words.Labelled("expires", Site(in.Site).expiryInWords(r)))
 		})
 	}
 }
 
 // takeFirstExpiry reports whether some receipts disagree on the expiry, and then gives the unit the soonest.
-func (u *Unit) takeFirstExpiry(receipts history) (differ bool) {
+func (u *Unit) takeFirstExpiry(receipts record.History) (differ bool) {
 	var soonest Unit
 	for i, r := range receipts {
 		one := Unit{zone: u.zone}
-		one.takeExpiry(r.get("expires"))
+		one.takeExpiry(r.Get("expires"))
 		differ = differ || i > 0 && (one.Expires != soonest.Expires || one.UnreadExpires != soonest.UnreadExpires)
 		soonest.UnreadExpires = cmp.Or(soonest.UnreadExpires, one.UnreadExpires)
 		if one.Expires != 0 && (soonest.Expires == 0 || one.Expires < soonest.Expires) {
@@ -73,11 +64,11 @@ func (u *Unit) takeFirstExpiry(receipts history) (differ bool) {
 	return differ
 }
 
-func (s Site) expiryInWords(r *Record) string {
+func (s Site) expiryInWords(r *record.Record) string {
 	u := Unit{zone: s.Zone}
-	u.takeExpiry(r.get("expires"))
+	u.takeExpiry(r.Get("expires"))
 	if u.Expires == 0 {
 		return u.UnreadExpires
 	}
-	return s.date(u.Expires)
+	return record.Site(s).Date(u.Expires)
 }

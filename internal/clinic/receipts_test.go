@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
@@ -18,7 +19,7 @@ func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
 			s.Offline(2)
 			s.Write(1, "G1", "blood_receive", bodies[0])
 			s.Write(2, "G1", "blood_receive", bodies[1])
-			equal(t, other, openKinds(unit(t, s).Alerts), []string{clinic.AlertReceipt})
+			equal(t, other, openKinds(unit(t, s).Alerts), []string{record.AlertReceipt})
 			mentions(t, other, unit(t, s).Warnings("O-", s.Now.UnixMilli(), clinic.DefaultLimits), caution)
 			s.Write(3, "G1", "blood_receive", fresh)
 			equal(t, "settled", []any{len(unit(t, s).Alerts), unit(t, s).Available(s.Now.UnixMilli(), clinic.DefaultLimits)}, []any{0, true})
@@ -48,7 +49,7 @@ func TestAUnitOnBothWristbandsOfOnePatientWentToOne(t *testing.T) {
 	merge := s.Write(1, "U P", "merge", `{"into":"P"}`)
 	equal(t, "merged", []any{unit(t, s).Patients, len(unit(t, s).Alerts), len(patient(t, s, "P").Alerts)}, []any{[]string{"P"}, 0, 0})
 	s.Write(1, "U P", "correction", `{"target":%q}`, merge)
-	equal(t, "apart again", openKinds(unit(t, s).Alerts), []string{clinic.AlertUnit})
+	equal(t, "apart again", openKinds(unit(t, s).Alerts), []string{record.AlertUnit})
 }
 
 func TestABoardsRowHasTheAlertOfAUnitThatWentToTwo(t *testing.T) {
@@ -59,6 +60,6 @@ func TestABoardsRowHasTheAlertOfAUnitThatWentToTwo(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	equal(t, "the row's", openKinds(row.Alerts), []string{clinic.AlertUnit})
+	equal(t, "the row's", openKinds(row.Alerts), []string{record.AlertUnit})
 	equal(t, "the chart's", patient(t, s, "P").Alerts, row.Alerts)
 }

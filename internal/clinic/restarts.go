@@ -3,7 +3,8 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/model/event"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // A record that was stamped late goes before the later ones of its phone. If the phone restarted in between, only the link
@@ -12,52 +13,28 @@ import (
 
 const oneRestart = "One phone wrote these, and restarted in between. The first may be the later"
 
-// mayBeOvertakenBy reports whether a record may have been written before one of another boot that is listed before it.
-func (r *Record) mayBeOvertakenBy(other *Record) bool {
-	switch {
-	case r.ID.Phone != other.ID.Phone || r.byOutsider() || r.ID.Boot == other.ID.Boot || r.Position.Seq == 0 || !other.before(r):
-		return false
-	case !other.place().Before(r.place()) || r.entry.After.OfBoot() == other.ID.OfBoot() || r.entry.Postdates(other.entry):
-		return false
-	case r.wrongClock || r.entry.Stamped <= other.entry.Stamped+1: // what waited in one outbox is stamped together
-		return false
-	}
-	exportedFirst := r.returned() && other.returned() && r.Position.Before(other.Position)
-	return r.Time < other.Time || exportedFirst && r.Time < other.entry.Stamped*1000
-}
-
-// mayHaveOvertaken is a quick test, which few charts pass.
-func (h history) mayHaveOvertaken() bool {
-	written := map[event.PhoneID]int64{}
-	return slices.ContainsFunc(h, func(r *Record) bool {
-		before := written[r.ID.Phone]
-		written[r.ID.Phone] = r.Time
-		return r.returned() || r.Time < before && !r.byOutsider()
-	})
-}
-
 // restartsInDoubt raises the record that has the last word on the triage, the place, a sign or a detail, if another that
 // says otherwise may be later.
-func (in *inbox) restartsInDoubt(k knowledge, p person) {
-	if !p.mayHaveOvertaken() {
+func restartsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
+	if !p.MayHaveOvertaken() {
 		return
 	}
-	raise := func(records history, remedy string, facts ...func(*Record) string) {
-		doubted := k.inCareOrder(records).doubtedBy((*Record).mayBeOvertakenBy, facts)
-		if id := alertID(AlertOrder, doubted); len(doubted) > 0 && !slices.ContainsFunc(in.alerts, func(a Alert) bool { return a.ID == id }) {
-			in.raise(AlertOrder, oneRestart, doubted, (*Record).Describe).Remedy = remedy
+	raise := func(records record.History, remedy string, facts ...func(*record.Record) string) {
+		doubted := k.InCareOrder(records).DoubtedBy((*record.Record).MayBeOvertakenBy, facts)
+		if id := record.AlertID(record.AlertOrder, doubted); len(doubted) > 0 && !slices.ContainsFunc(in.Alerts, func(a record.Alert) bool { return a.ID == id }) {
+			in.Raise(record.AlertOrder, oneRestart, doubted, Describe).Remedy = remedy
 		}
 	}
-	raise(p.triages(), remedies[AlertTriage], category)
-	raise(p.of(KindRegister, KindMove, KindDischarge), remedies[AlertPlace], placeOrOutcome)
-	raise(p.ofThisStay(p.of(KindVitals)), remedies[AlertOrder], signFacts()...)
-	raise(p.ofThisStay(p.of(KindRegister)), "Record what is right under Details to settle it.", givenOrCleared("complaint"), givenOrCleared("alias"))
+	raise(p.triages(), record.Remedies[record.AlertTriage], category)
+	raise(p.Of(record.KindRegister, record.KindMove, record.KindDischarge), record.Remedies[record.AlertPlace], placeOrOutcome)
+	raise(p.ofThisStay(p.Of(record.KindVitals)), record.Remedies[record.AlertOrder], signFacts()...)
+	raise(p.ofThisStay(p.Of(record.KindRegister)), "Record what is right under Details to settle it.", givenOrCleared("complaint"), givenOrCleared("alias"))
 }
 
 // placeOrOutcome reads where a record leaves the patient as a fact.
-func placeOrOutcome(r *Record) string {
-	if r.Kind == KindDischarge {
-		return KindDischarge + " " + r.Field("outcome")
+func placeOrOutcome(r *record.Record) string {
+	if r.Kind == record.KindDischarge {
+		return record.KindDischarge + " " + r.Field("outcome")
 	}
-	return joined(" ", wardName(r.Field("ward")), r.Field("bed"))
+	return words.Joined(" ", wardName(r.Field("ward")), r.Field("bed"))
 }

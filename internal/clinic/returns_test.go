@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestAReturnFromPaperAdmitsThoughTheLastStayWasTypedWithNoTime(t *testing.T) {
@@ -37,7 +38,7 @@ func TestAReturnAdmitsThoughItIsDatedBeforeAForgottenDischargeWasTyped(t *testin
 }
 
 func TestAnOrderThatLapsesAsItIsWrittenIsRaised(t *testing.T) {
-	for before, want := range map[time.Duration][]string{5 * time.Hour: nil, 7 * time.Hour: {clinic.AlertStay}, 50 * time.Hour: nil} {
+	for before, want := range map[time.Duration][]string{5 * time.Hour: nil, 7 * time.Hour: {record.AlertStay}, 50 * time.Hour: nil} {
 		s := admitted()
 		s.Now = s.Now.Add(day)
 		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
@@ -60,10 +61,10 @@ func TestDetailsOnAMergedWristbandThatWasNeverRegisteredAdmitNobody(t *testing.T
 func TestWhatIsRestoredIsWeighedAgainstWhatWasWrittenMeanwhile(t *testing.T) {
 	const amoxicillin, gentamicin = `{"drug":"amoxicillin","every_h":8}`, `{"drug":"gentamicin","every_h":24}`
 	for name, c := range map[string]struct{ kind, body, order, alert string }{
-		"an allergy":  {"correction", `{"target":"ALLERGY"}`, amoxicillin, clinic.AlertAllergy},
-		"an order":    {"correction", `{"target":"ORDER"}`, gentamicin, clinic.AlertDuplicate},
-		"a stop":      {"drug_order", `{"stop":"ORDER"}`, gentamicin, clinic.AlertDuplicate},
-		"a discharge": {"discharge", `{"outcome":"home"}`, gentamicin, clinic.AlertDuplicate},
+		"an allergy":  {"correction", `{"target":"ALLERGY"}`, amoxicillin, record.AlertAllergy},
+		"an order":    {"correction", `{"target":"ORDER"}`, gentamicin, record.AlertDuplicate},
+		"a stop":      {"drug_order", `{"stop":"ORDER"}`, gentamicin, record.AlertDuplicate},
+		"a discharge": {"discharge", `{"outcome":"home"}`, gentamicin, record.AlertDuplicate},
 	} {
 		for _, meanwhile := range []bool{true, false} {
 			s := clinictest.New()
@@ -76,7 +77,7 @@ func TestWhatIsRestoredIsWeighedAgainstWhatWasWrittenMeanwhile(t *testing.T) {
 			if meanwhile {
 				s.Write(1, "P", "drug_order", "%s", c.order)
 			}
-			if meanwhile || c.alert == clinic.AlertAllergy {
+			if meanwhile || c.alert == record.AlertAllergy {
 				want = []string{c.alert}
 			}
 			s.Write(1, "P", "correction", `{"target":%q}`, ended)
@@ -113,10 +114,10 @@ func TestAReturnUnderANewWristbandNeedNotHaveSeenTheDischarge(t *testing.T) {
 
 func TestAnArrivalInAnotherWardIsRaisedOnceThePatientHasMoved(t *testing.T) {
 	for body, want := range map[string][]string{
-		`{"admit":true,"ward":"2"}`:               {clinic.AlertPlace},
+		`{"admit":true,"ward":"2"}`:               {record.AlertPlace},
 		`{"admit":true,"ward":"Ward 1"}`:          nil,
 		`{"admit":true}`:                          nil,
-		`{"admit":true,"ward":"2","name":"Lina"}`: {clinic.AlertIdentity},
+		`{"admit":true,"ward":"2","name":"Lina"}`: {record.AlertIdentity},
 	} {
 		s := admitted()
 		s.Write(1, "P", "move", `{"ward":"1","bed":"4"}`)
@@ -129,7 +130,7 @@ func TestAnArrivalInAnotherWardIsRaisedOnceThePatientHasMoved(t *testing.T) {
 }
 
 func TestATriageThatLapsesAsItIsWrittenIsRaised(t *testing.T) {
-	for before, want := range map[time.Duration][]string{5 * time.Hour: nil, 7 * time.Hour: {clinic.AlertStay}, 50 * time.Hour: nil} {
+	for before, want := range map[time.Duration][]string{5 * time.Hour: nil, 7 * time.Hour: {record.AlertStay}, 50 * time.Hour: nil} {
 		s := admitted()
 		s.Now = s.Now.Add(day)
 		s.Write(1, "P", "discharge", `{"outcome":"home"}`)

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -17,7 +19,7 @@ type Rival struct {
 	// Records are the registrations, and the records whose authors knew of no other rival.
 	Records []event.ID `json:"records"`
 
-	registrations history
+	registrations record.History
 }
 
 // mostRivals keeps a wristband that was used for a whole list of patients quick to fold, and its alert readable.
@@ -38,8 +40,8 @@ var traits = []trait{
 }
 
 func (t trait) differs(a, b *Identity) bool {
-	x := Fold(*t.of(a))
-	y := Fold(*t.of(b))
+	x := words.Fold(*t.of(a))
+	y := words.Fold(*t.of(b))
 	blank := func(value string) bool { return value == "" || strings.HasPrefix(value, "unknown") }
 	return !blank(x) && !blank(y) && !t.agree(x, y)
 }
@@ -77,30 +79,30 @@ func sameBirth(a, b string) bool { return strings.HasPrefix(a, b) || strings.Has
 
 // rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
 // are not compared, since whoever merged them has said that they are one person.
-func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
+func rivals(in *record.Inbox, k record.Knowledge, p person) (rivals []Rival) {
 	var bands []string
-	byBand := map[string]history{}
-	for _, r := range p.of(KindRegister) {
-		byBand[r.band()] = append(byBand[r.band()], r)
-		if len(byBand[r.band()]) == 2 {
-			bands = append(bands, r.band())
+	byBand := map[string]record.History{}
+	for _, r := range p.Of(record.KindRegister) {
+		byBand[r.Band()] = append(byBand[r.Band()], r)
+		if len(byBand[r.Band()]) == 2 {
+			bands = append(bands, r.Band())
 		}
 	}
 	for _, band := range bands {
-		found := in.site.rivalsIn(k, byBand[band])
+		found := Site(in.Site).rivalsIn(k, byBand[band])
 		if len(found) < 2 {
 			continue
 		}
-		if len(rivals) >= leastReach {
-			in.cutShort = true
+		if len(rivals) >= record.LeastReach {
+			in.CutShort = true
 			break
 		}
-		var disputed history
+		var disputed record.History
 		for i := range found {
 			disputed = append(disputed, found[i].registrations...)
 		}
 		p.attribute(k, found)
-		in.sharedWristband(p, disputed)
+		sharedWristband(in, p, disputed)
 		rivals = append(rivals, found...)
 	}
 	return rivals
@@ -108,35 +110,35 @@ func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
 
 // sharedWristband raises some rivals' registrations. A discharge or a death makes it another alert, which must be
 // acknowledged afresh. So does an acknowledgement of the first by someone who had seen that.
-func (in *inbox) sharedWristband(p person, disputed history) {
-	headline := "Wristband " + disputed[0].Key(PatientType) + " may be on more than one person"
-	end := cmp.Or(p.passage().death, p.passage().changes.last())
-	if end == nil || end.Kind != KindDischarge {
-		in.raise(AlertIdentity, headline, disputed, particulars)
+func sharedWristband(in *record.Inbox, p person, disputed record.History) {
+	headline := "Wristband " + disputed[0].Key(record.PatientType) + " may be on more than one person"
+	end := cmp.Or(p.passage().death, p.passage().changes.Last())
+	if end == nil || end.Kind != record.KindDischarge {
+		in.Raise(record.AlertIdentity, headline, disputed, particulars)
 		return
 	}
-	first := alertID(AlertIdentity, disputed)
-	alert := in.raise(AlertIdentity, headline+", and only one may have left. Acknowledging this takes them all off the boards", append(disputed, end), func(r *Record) string {
+	first := record.AlertID(record.AlertIdentity, disputed)
+	alert := in.Raise(record.AlertIdentity, headline+", and only one may have left. Acknowledging this takes them all off the boards", append(disputed, end), func(r *record.Record) string {
 		if r == end {
-			return r.Describe()
+			return Describe(r)
 		}
 		return particulars(r)
 	})
-	alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(p.of(KindAcknowledge), func(r *Record) bool {
-		return r.Field("alert") == first && r.goesBy(end)
+	alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(p.Of(record.KindAcknowledge), func(r *record.Record) bool {
+		return r.Field("alert") == first && r.GoesBy(end)
 	})
 }
 
 // mayBeSeveral reports whether such an alert is open. A discharge or a death may then be only one person's.
 func (p person) mayBeSeveral() bool {
-	in := Site{}.inbox(event.Entity{}, p.history)
-	in.rivals(p.passage().knowledge, p)
-	return slices.ContainsFunc(in.alerts, func(a Alert) bool { return !a.Acknowledged })
+	in := record.Site(Site{}).NewInbox(event.Entity{}, p.History)
+	rivals(in, p.passage().Knowledge, p)
+	return slices.ContainsFunc(in.Alerts, func(a record.Alert) bool { return !a.Acknowledged })
 }
 
 // rivalsIn sorts one wristband's registrations into as few people as can be.
-func (s Site) rivalsIn(k knowledge, registrations history) (rivals []Rival) {
-	claims := k.claims(registrations)
+func (s Site) rivalsIn(k record.Knowledge, registrations record.History) (rivals []Rival) {
+	claims := identityClaims(k, registrations)
 	for _, r := range registrations {
 		claim, ok := claims[r]
 		if !ok {
@@ -150,38 +152,38 @@ func (s Site) rivalsIn(k knowledge, registrations history) (rivals []Rival) {
 		}
 		if i < 0 {
 			i = len(rivals)
-			rivals = append(rivals, Rival{Place: Place{Ward: s.ward(r.ID)}})
+			rivals = append(rivals, Rival{Place: Place{Ward: record.Site(s).WardOf(r.ID)}})
 		}
 		rivals[i].take(*claim)
-		rivals[i].Place = rivals[i].Place.then(r.Place())
+		rivals[i].Place = rivals[i].Place.then(PlaceOf(r))
 		rivals[i].registrations = append(rivals[i].registrations, r)
 	}
 	return rivals
 }
 
-// claims gives what each registration says, less the traits that a later one knowingly changed. One that is left
+// identityClaims gives what each registration says, less the traits that a later one knowingly changed. One that is left
 // with no trait has no claim. An arrival changes nothing knowingly, since it says who has come, not who was here.
-func (k knowledge) claims(registrations history) map[*Record]*Identity {
-	claims := map[*Record]*Identity{}
-	standing := map[string]history{} // by trait
+func identityClaims(k record.Knowledge, registrations record.History) map[*record.Record]*Identity {
+	claims := map[*record.Record]*Identity{}
+	standing := map[string]record.History{} // by trait
 	spelt := map[string]bool{}
 	for _, r := range registrations {
-		arrival := r.admits() || !spelt[r.Key(PatientType)]
-		spelt[r.Key(PatientType)] = true
+		arrival := r.Admits() || !spelt[r.Key(record.PatientType)]
+		spelt[r.Key(record.PatientType)] = true
 		claim := identityIn(r)
 		claims[r] = &claim
 		for _, t := range traits {
-			if *t.of(&claim) == "" && !r.clears(t.field) {
+			if *t.of(&claim) == "" && !r.Clears(t.field) {
 				continue
 			}
 			if !arrival {
-				standing[t.field] = standing[t.field].without(func(old *Record) bool {
-					replaced := k.saw(r, old)
+				standing[t.field] = standing[t.field].Without(func(old *record.Record) bool {
+					replaced := k.Saw(r, old)
 					if replaced {
 						*t.of(claims[old]) = ""
 					}
 					return replaced
-				}, reach(len(registrations)))
+				}, record.Reach(len(registrations)))
 			}
 			standing[t.field] = append(standing[t.field], r)
 		}
@@ -195,28 +197,28 @@ func (k knowledge) claims(registrations history) map[*Record]*Identity {
 }
 
 // attribute gives each rival their registrations, and the records whose authors had heard of that rival alone.
-func (p person) attribute(k knowledge, rivals []Rival) {
-	registers := map[*Record]int{}
+func (p person) attribute(k record.Knowledge, rivals []Rival) {
+	registers := map[*record.Record]int{}
 	for i, rival := range rivals {
 		for _, r := range rival.registrations {
 			registers[r] = i
 		}
 	}
-	for _, r := range p.history {
+	for _, r := range p.History {
 		i, own := registers[r]
 		if !own {
 			i = owner(k, r, rivals)
 		}
-		if i >= 0 && r.movable() {
+		if i >= 0 && r.Movable() {
 			rivals[i].Records = append(rivals[i].Records, r.ID)
 		}
 	}
 }
 
 // owner gives the index of the only rival whom a record's author had heard of, or -1.
-func owner(k knowledge, r *Record, rivals []Rival) int {
+func owner(k record.Knowledge, r *record.Record, rivals []Rival) int {
 	heardOf := func(rival Rival) bool {
-		return slices.ContainsFunc(head(rival.registrations, leastReach), func(first *Record) bool { return first.before(r) && k.saw(r, first) })
+		return slices.ContainsFunc(record.Head(rival.registrations, record.LeastReach), func(first *record.Record) bool { return first.Before(r) && k.Saw(r, first) })
 	}
 	i := slices.IndexFunc(rivals, heardOf)
 	if slices.ContainsFunc(rivals[i+1:], heardOf) {
@@ -240,7 +242,7 @@ func eitherOf(rivals []Rival) (either Identity) {
 	for _, rival := range rivals {
 		complaints = append(complaints, rival.Complaint)
 	}
-	either.Complaint = joined("; ", complaints...)
+	either.Complaint = words.Joined("; ", complaints...)
 	return either
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -77,10 +78,10 @@ func TestEveryShortcutFoldsAsTheFullChartDoes(t *testing.T) {
 func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
 	dead, returned := 0, 0
 	eachDrawnChart(t, func(what string, _ *clinictest.Story, at clinic.Site, p *clinic.Patient) {
-		died := slices.ContainsFunc(p.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Died() })
+		died := slices.ContainsFunc(p.Timeline, func(r *record.Record) bool { return !r.Struck && clinic.Died(r) })
 		equal(t, what+": dead", p.Discharged == clinic.OutcomeDied, died)
 		// The wristband may be on someone else too.
-		shared := slices.ContainsFunc(p.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertIdentity && !a.Acknowledged })
+		shared := slices.ContainsFunc(p.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertIdentity && !a.Acknowledged })
 		equal(t, what+": due after leaving", p.Discharged != "" && !shared && len(p.Due) > 0, false)
 		for _, o := range p.Orders {
 			equal(t, what+": open after death", died && !shared && o.Open(), false)
@@ -92,7 +93,7 @@ func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
 		cases, _, _ := at.Cases(p.Key)
 		stays := cases[slices.IndexFunc(cases, func(c clinic.Case) bool { return c.Wears(p.Key) })].Stays
 		for i, stay := range stays {
-			disputed := slices.Contains(alertKinds(p), clinic.AlertPlace)
+			disputed := slices.Contains(alertKinds(p), record.AlertPlace)
 			if i < len(stays)-1 || !disputed {
 				equal(t, fmt.Sprint(what, ": stay ", i, " is over"), stay.Discharge != nil, i < len(stays)-1 || p.Discharged != "")
 			}

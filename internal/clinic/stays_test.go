@@ -221,5 +221,5 @@ func TestAStruckOperationTakesItsAddenda(t *testing.T) {
 	equal(t, "notes", len(patient(t, s, "P").Surgeries), 2)
 	s.Write(1, "P", "correction", `{"target":%q}`, operation)
 	equal(t, "once it is struck", len(patient(t, s, "P").Surgeries), 0)
-	equal(t, "its line stays", strings.Contains(patient(t, s, "P").Timeline[6].Describe(), "addendum"), true)
+	equal(t, "its line stays", strings.Contains(clinic.Describe(patient(t, s, "P").Timeline[6]), "addendum"), true)
 }

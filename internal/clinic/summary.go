@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -33,9 +34,9 @@ type Summary struct {
 	// Withdrawn says that every record of care on the chart is struck, so that it stands for nobody.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// MergedInto is the key that stands for this patient, if it is not Key. Keys lists all of the patient's.
-	MergedInto string   `json:"merged_into,omitempty"`
-	Keys       []string `json:"keys"`
-	Alerts     []Alert  `json:"alerts"`
+	MergedInto string         `json:"merged_into,omitempty"`
+	Keys       []string       `json:"keys"`
+	Alerts     []record.Alert `json:"alerts"`
 	// MoreAlerts is how many the site's AlertsOfAKind left out.
 	MoreAlerts int `json:"more_alerts,omitempty" cbor:"-"`
 	Records    int `json:"records"`
@@ -76,7 +77,7 @@ func (s Site) summariseFamily(f *family) (_ map[string]Summary, err error) {
 	namings := f.namings()
 	for _, entity := range f.chains {
 		sum := folded[f.wearer(entity.Key)].under(entity.Key)
-		sum.Naming = namings[KeyOf(entity.Key)]
+		sum.Naming = namings[record.KeyOf(entity.Key)]
 		all[entity.Key] = sum
 	}
 	return all, nil
@@ -124,7 +125,7 @@ func (sum Summary) Wards() []string {
 // InCare reports whether the patient is on the boards. A wristband that may be on two people stays there after a
 // discharge, which may be only one's, until somebody has looked. So does a patient who may be back.
 func (sum Summary) InCare() bool {
-	open := func(a Alert) bool { return a.Kind == AlertIdentity && !a.Acknowledged }
+	open := func(a record.Alert) bool { return a.Kind == record.AlertIdentity && !a.Acknowledged }
 	return sum.Records > 0 && !sum.Withdrawn && (sum.Discharged == "" || sum.Awaited || slices.ContainsFunc(sum.Alerts, open))
 }
 
@@ -133,52 +134,52 @@ func (s Site) summarise(key string, p person) (Summary, error) {
 }
 
 func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, error) {
-	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Records: len(p.history)}
-	for _, r := range p.history {
+	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Records: len(p.History)}
+	for _, r := range p.History {
 		if r.Missing {
 			sum.Missing++
 		}
 	}
-	s.allowance.countOmitted(p, &sum)
+	s.allowance().countOmitted(p, &sum)
 	sum.Identity = p.identity()
 	sum.Withdrawn = s.withdrawn(p)
-	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	k := p.passage().knowledge
-	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(k, p.groupings())
-	sum.Rivals = in.rivals(k, p)
+	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.survivor}, p.History)
+	k := p.passage().Knowledge
+	sum.BloodGroup, sum.GroupWithheld = bloodGroup(in, k, groupingsOf(p.History))
+	sum.Rivals = rivals(in, k, p)
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 		sum.Identity = eitherOf(sum.Rivals)
 	}
-	in.unsorted(p, &sum)
-	sum.Triage = in.triage(k, p.triages())
-	in.place(k, p, &sum)
-	in.afterDeath(p, &sum)
-	in.vitalsInDoubt(k, p.ofThisStay(p.of(KindVitals)))
-	in.detailsInDoubt(k, p)
-	in.restartsInDoubt(k, p)
+	unsorted(in, p, &sum)
+	sum.Triage = triage(in, k, p.triages())
+	place(in, k, p, &sum)
+	afterDeath(in, p, &sum)
+	vitalsInDoubt(in, k, p.ofThisStay(p.Of(record.KindVitals)))
+	detailsInDoubt(in, k, p)
+	restartsInDoubt(in, k, p)
 	if sum.Discharged == "" || len(sum.Rivals) > 0 && p.mayBeSeveral() {
 		sum.Due = drugs.due()
 	}
 	if sum.Discharged == "" {
-		in.endedByMove(p.passage(), drugs)
-		in.lostDoses(drugs)
-		in.betweenStays(p.passage(), drugs)
+		endedByMove(in, p.passage(), drugs)
+		lostDoses(in, drugs)
+		betweenStays(in, p.passage(), drugs)
 		if sum.Triage.Category == "" {
-			in.lapsedTriage(p)
+			lapsedTriage(in, p)
 		}
-		in.returnOnTag(p)
-		in.guessedReturn(p.passage())
+		returnOnTag(in, p)
+		guessedReturn(in, p.passage())
 	} else if sum.Discharged != OutcomeDied {
-		in.treatedOnTag(p, &sum)
-		in.passedOverReturn(p, &sum)
+		treatedOnTag(in, p, &sum)
+		passedOverReturn(in, p, &sum)
 	}
-	in.doubleDoses(k, drugs)
-	in.untimedDoses(p.of(KindDose))
-	in.lateArrivals(k, p.history)
-	in.secondOrders(p, drugs.open())
-	err := errors.Join(in.againstAllergies(p, drugs), in.mismatches(k, p), in.sharedUnits(p))
-	in.tooLarge()
-	sum.Alerts, sum.MoreAlerts = in.worded()
+	doubleDoses(in, k, drugs)
+	untimedDoses(in, p.Of(record.KindDose))
+	lateArrivals(in, k, p.History)
+	secondOrders(in, p, drugs.open())
+	err := errors.Join(againstAllergies(in, p, drugs), mismatches(in, k, p), sharedUnits(in, p))
+	in.RaiseTooLarge()
+	sum.Alerts, sum.MoreAlerts = in.Worded()
 	return sum.under(key), err
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
@@ -21,7 +21,7 @@ func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
 		s.Now = s.Now.Add(-time.Hour)
 		s.Write(2, "P", "register", "%s", c.second)
 		alerts := patient(t, s, "P").Alerts
-		equal(t, "raised", openKinds(alerts), []string{clinic.AlertOrder})
+		equal(t, "raised", openKinds(alerts), []string{record.AlertOrder})
 		mentions(t, "its remedy", []string{alerts[0].Remedy}, c.remedy)
 		s.Now = s.Now.Add(2 * time.Hour)
 		s.Write(3, "P", c.kind, "%s", c.body)

@@ -3,13 +3,16 @@ package clinic
 import (
 	"slices"
 	"strings"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // A Tick is an item of the daily report that a record has ticked.
 type Tick struct {
 	// Text is the item's code and then, if the app wrote it, its label, so that a chart can be read without the table.
 	Text   string
-	Record *Record
+	Record *record.Record
 }
 
 // Code is the tick's first word.
@@ -18,15 +21,15 @@ func (t Tick) Code() string {
 	return code
 }
 
-// Ticks gives the items that a record ticks.
-func (r *Record) Ticks() []Tick { return r.ticksIn("report_items") }
+// TicksOf gives the items that a record ticks.
+func TicksOf(r *record.Record) []Tick { return ticksIn(r, "report_items") }
 
-func (r *Record) unticks() []Tick { return r.ticksIn("report_items_clear") }
+func unticks(r *record.Record) []Tick { return ticksIn(r, "report_items_clear") }
 
-func (r *Record) ticksIn(field string) (ticks []Tick) {
+func ticksIn(r *record.Record, field string) (ticks []Tick) {
 	met := map[string]bool{}
-	for _, item := range r.get(field).Array() {
-		if tick := (Tick{Text: text(item), Record: r}); tick.Text != "" && !met[tick.Code()] {
+	for _, item := range r.Get(field).Array() {
+		if tick := (Tick{Text: record.Text(item), Record: r}); tick.Text != "" && !met[tick.Code()] {
 			met[tick.Code()] = true
 			ticks = append(ticks, tick)
 		}
@@ -37,14 +40,14 @@ func (r *Record) ticksIn(field string) (ticks []Tick) {
 // Ticked gives what the stay's registrations have ticked and not taken back, each item as it was first ticked.
 func (stay Stay) Ticked() (ticked []Tick) {
 	index := map[string]int{} // by code
-	for _, r := range history(stay.Records).of(KindRegister) {
-		for _, gone := range r.unticks() {
+	for _, r := range record.History(stay.Records).Of(record.KindRegister) {
+		for _, gone := range unticks(r) {
 			if i, stands := index[gone.Code()]; stands {
 				ticked[i] = Tick{}
 				delete(index, gone.Code())
 			}
 		}
-		for _, tick := range r.Ticks() {
+		for _, tick := range TicksOf(r) {
 			if _, stands := index[tick.Code()]; !stands {
 				index[tick.Code()] = len(ticked)
 				ticked = append(ticked, tick)
@@ -56,7 +59,7 @@ func (stay Stay) Ticked() (ticked []Tick) {
 
 // reportItems gives what is ticked for the latest stay.
 func (p person) reportItems() []string {
-	if !slices.ContainsFunc(p.of(KindRegister), func(r *Record) bool { return len(r.Ticks()) > 0 }) {
+	if !slices.ContainsFunc(p.Of(record.KindRegister), func(r *record.Record) bool { return len(TicksOf(r)) > 0 }) {
 		return nil // which spares most folds the cutting into stays
 	}
 	stays := p.stays()
@@ -70,11 +73,11 @@ func tickTexts(ticks []Tick) (texts []string) {
 	return texts
 }
 
-func (r *Record) ticksInWords() string {
-	if r.Kind != KindRegister && r.Kind != KindSurgery && r.Kind != KindDischarge {
+func ticksInWords(r *record.Record) string {
+	if r.Kind != record.KindRegister && r.Kind != record.KindSurgery && r.Kind != record.KindDischarge {
 		return ""
 	}
-	return joined(". ",
-		labelled("For the report:", joined("; ", tickTexts(r.Ticks())...)),
-		labelled("Taken off the report:", joined("; ", tickTexts(r.unticks())...)))
+	return words.Joined(". ",
+		words.Labelled("For the report:", words.Joined("; ", tickTexts(TicksOf(r))...)),
+		words.Labelled("Taken off the report:", words.Joined("; ", tickTexts(unticks(r))...)))
 }

@@ -3,6 +3,9 @@ package clinic
 import (
 	"slices"
 	"strings"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // A Triage is how urgent a patient is. The category is empty until the patient has been triaged.
@@ -13,12 +16,12 @@ type Triage struct {
 	Disputed bool   `json:"disputed,omitempty"` // concurrent triages differ, and this is the most urgent
 }
 
-// Triage reads a triage event.
-func (r *Record) Triage() Triage {
+// TriageOf reads a triage event.
+func TriageOf(r *record.Record) Triage {
 	return Triage{Scheme: r.Field("scheme"), Category: category(r), Time: r.At()}
 }
 
-func category(r *Record) string { return strings.ToLower(r.Field("category")) }
+func category(r *record.Record) string { return strings.ToLower(r.Field("category")) }
 
 // urgency ranks a category. A patient with none, or with one that is not known, could be anything, and comes after red.
 func urgency(category string) int {
@@ -38,35 +41,35 @@ func urgency(category string) int {
 }
 
 // triages gives those of this stay that have a category.
-func (p person) triages() history {
-	return slices.DeleteFunc(p.ofThisStay(p.of(KindTriage)), func(r *Record) bool { return category(r) == "" })
+func (p person) triages() record.History {
+	return slices.DeleteFunc(p.ofThisStay(p.Of(record.KindTriage)), func(r *record.Record) bool { return category(r) == "" })
 }
 
 // lapsedTriage raises the last triage that was written during the present stay, and is dated after the last but too long before it.
-func (in *inbox) lapsedTriage(p person) {
+func lapsedTriage(in *record.Inbox, p person) {
 	w := p.passage()
-	for _, r := range slices.Backward(p.of(KindTriage)) {
-		back := w.lastReturn(r.band())
+	for _, r := range slices.Backward(p.Of(record.KindTriage)) {
+		back := w.lastReturn(r.Band())
 		if back != nil && category(r) != "" && w.endOf(r) != nil && r.At() > back.discharge.At() && r.Written() > back.arrival.Written() {
-			in.raise(AlertStay, "A triage is dated over "+minutes(beforeArrival)+" before this stay began, so it does not count. Triage again",
-				history{r}, (*Record).Describe)
+			in.Raise(record.AlertStay, "A triage is dated over "+words.Minutes(beforeArrival)+" before this stay began, so it does not count. Triage again",
+				record.History{r}, Describe)
 			return
 		}
 	}
 }
 
 // triage gives the most urgent of the triages that nobody has knowingly replaced.
-func (in *inbox) triage(k knowledge, triages history) Triage {
-	current := k.current(triages)
+func triage(in *record.Inbox, k record.Knowledge, triages record.History) Triage {
+	current := k.Current(triages)
 	var shown Triage
 	for i, r := range current {
 		if i == 0 || urgency(category(r)) >= urgency(shown.Category) {
-			shown = r.Triage()
+			shown = TriageOf(r)
 		}
 	}
-	shown.Disputed = current.differ(category)
+	shown.Disputed = current.Differ(category)
 	if shown.Disputed {
-		in.raise(AlertTriage, "Triages disagree", current, category)
+		in.Raise(record.AlertTriage, "Triages disagree", current, category)
 	}
 	return shown
 }

@@ -1,6 +1,10 @@
 package clinic
 
-import "slices"
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+)
 
 // Two whole codes of one donation and product can be two bags, as a double collection's are, or one bag and a slip of
 // the finger. The records cannot tell which. The app asks whoever receives the second, if it has the first.
@@ -8,12 +12,12 @@ import "slices"
 // A twin is a bag that may be another under a second code, and the receipts that leave that in doubt.
 type twin struct {
 	*bag
-	receipts history
+	receipts record.History
 }
 
 // pairTwins finds the bags that may be one.
 func (d donation) pairTwins() {
-	some := head(d, leastReach)
+	some := record.Head(d, record.LeastReach)
 	for i, a := range some {
 		for _, b := range some[:i] {
 			if receipts := a.unaskedReceipts(b); receipts != nil {
@@ -25,18 +29,18 @@ func (d donation) pairTwins() {
 }
 
 // unaskedReceipts gives the first receipt of each of two bags that could be one, unless someone who received either knew of the other.
-func (b *bag) unaskedReceipts(other *bag) history {
+func (b *bag) unaskedReceipts(other *bag) record.History {
 	if !b.mayBeTwinOf(other) {
 		return nil
 	}
-	ours := head(b.own.of(KindBloodReceive), leastReach)
-	theirs := head(other.own.of(KindBloodReceive), leastReach)
+	ours := record.Head(b.own.Of(record.KindBloodReceive), record.LeastReach)
+	theirs := record.Head(other.own.Of(record.KindBloodReceive), record.LeastReach)
 	for _, r := range ours {
-		if slices.ContainsFunc(theirs, func(their *Record) bool { return !(knowledge{}).unaware(r, their) }) {
+		if slices.ContainsFunc(theirs, func(their *record.Record) bool { return !(record.Knowledge{}).Unaware(r, their) }) {
 			return nil
 		}
 	}
-	return weave(ours[:1], theirs[:1])
+	return record.Weave(ours[:1], theirs[:1])
 }
 
 func (b *bag) mayBeTwinOf(other *bag) bool {
@@ -54,15 +58,15 @@ func (l label) divided() bool { return l.division() != "00" }
 
 // doubtfulTwins raises each bag that may be this one, while this one is in stock. Until somebody says that they are two,
 // whatever used that one up may have used this.
-func (in *inbox) doubtfulTwins(u *Unit, b *bag) {
+func doubtfulTwins(in *record.Inbox, u *Unit, b *bag) {
 	if !u.InStock() {
 		return
 	}
 	for _, t := range b.twins {
-		alert := in.raise(AlertLabel, b.inWords()+" and "+t.key+" may be one bag. If so, correct the wrong receipt. If they are two, acknowledge this",
-			t.receipts, (*Record).Describe)
-		onTwin := t.chains.together().of(KindAcknowledge)
-		alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(onTwin, func(r *Record) bool { return r.Field("alert") == alert.ID })
+		alert := in.Raise(record.AlertLabel, b.inWords()+" and "+t.key+" may be one bag. If so, correct the wrong receipt. If they are two, acknowledge this",
+			t.receipts, Describe)
+		onTwin := t.chains.Together().Of(record.KindAcknowledge)
+		alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(onTwin, func(r *record.Record) bool { return r.Field("alert") == alert.ID })
 		if !alert.Acknowledged {
 			u.MaybeUsed = append(u.MaybeUsed, t.usesInWords()...)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -34,7 +35,7 @@ func bagIn(t *testing.T, s *clinictest.Story, code string) *clinic.Unit {
 func TestTwoWholeCodesThatNobodyComparedMayBeOneBag(t *testing.T) {
 	s, slip := receivedTwice("E0336V00", "E0363V00", true)
 	u := bagIn(t, s, "E0336V00")
-	equal(t, "in doubt", []any{openKinds(u.Alerts), u.Available(0, clinic.DefaultLimits)}, []any{[]string{clinic.AlertLabel}, false})
+	equal(t, "in doubt", []any{openKinds(u.Alerts), u.Available(0, clinic.DefaultLimits)}, []any{[]string{record.AlertLabel}, false})
 
 	said := s.Write(1, oneDonation+"E0363V00", "acknowledge", `{"alert":%q}`, u.Alerts[0].ID)
 	u = bagIn(t, s, "E0336V00")

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -18,9 +20,6 @@ const (
 	FateTransfused = "transfused"
 	FateDiscarded  = "discarded"
 )
-
-// custodyKinds are the records that say where a unit is.
-var custodyKinds = []string{KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard, KindTransfusion}
 
 // A Unit is one bag of blood.
 type Unit struct {
@@ -34,9 +33,9 @@ type Unit struct {
 	// OutSince is when it left the cold store, if it has not been back since.
 	OutSince int64 `json:"out_since,omitempty"`
 	// LongestOut is the longest that it was out before going back to stock, in milliseconds.
-	LongestOut int64     `json:"longest_out,omitempty"`
-	Alerts     []Alert   `json:"alerts"`
-	Timeline   []*Record `json:"timeline,omitzero"`
+	LongestOut int64            `json:"longest_out,omitempty"`
+	Alerts     []record.Alert   `json:"alerts"`
+	Timeline   []*record.Record `json:"timeline,omitzero"`
 	// UnreadExpires is an expiry that was not understood, as it was written. Expires is then zero. A stored board does
 	// without it until the unit is folded again.
 	UnreadExpires string `json:"unread_expires,omitempty" cbor:"-"`
@@ -71,7 +70,7 @@ func (s Site) Donation(key string) (map[string]*Unit, error) {
 	}
 	var read []event.Entity
 	for _, b := range d {
-		read = append(read, b.chains.entities()...)
+		read = append(read, b.chains.Entities()...)
 	}
 	units := map[string]*Unit{}
 	for _, b := range d {
@@ -90,63 +89,63 @@ func (s Site) Donation(key string) (map[string]*Unit, error) {
 }
 
 func (s Site) unit(b *bag) *Unit {
-	h := b.chains.together()
-	h.refile()
+	h := b.chains.Together()
+	h.Refile()
 	u := &Unit{Key: b.key, Keys: b.keys(), Fate: FateUnknown, Timeline: h, MaybeUsed: b.maybeUsed(), zone: s.Zone}
 	for _, candidate := range b.candidates {
 		u.Candidates = append(u.Candidates, candidate.key)
 	}
-	custody := h.of(custodyKinds...)
-	for _, r := range (knowledge{}).inCareOrder(custody) {
+	custody := h.Of(record.CustodyKinds...)
+	for _, r := range (record.Knowledge{}).InCareOrder(custody) {
 		u.Apply(r)
 	}
 	recipient := s.joinRecipients(u)
-	in := s.inbox(event.Entity{Type: UnitType, Key: b.key}, h)
+	in := record.Site(s).NewInbox(event.Entity{Type: record.UnitType, Key: b.key}, h)
 	if len(u.Patients) > 1 {
-		in.raise(AlertUnit, "Unit "+b.key+" is recorded as given to more than one patient", h.of(KindTransfusion),
-			func(r *Record) string { return r.Key(PatientType) })
-	} else if current := claims(custody); current.differ(func(r *Record) string { return whoseBand(r, recipient) }) {
-		in.raise(AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
+		in.Raise(record.AlertUnit, "Unit "+b.key+" is recorded as given to more than one patient", h.Of(record.KindTransfusion),
+			func(r *record.Record) string { return r.Key(record.PatientType) })
+	} else if current := claims(custody); current.Differ(func(r *record.Record) string { return whoseBand(r, recipient) }) {
+		in.Raise(record.AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
 	}
-	in.disputedReceipts(u, h)
-	in.doubtfulLabels(b)
-	in.doubtfulTwins(u, b)
-	in.tooLarge()
-	u.Alerts, _ = in.worded()
+	disputedReceipts(in, u, h)
+	doubtfulLabels(in, b)
+	doubtfulTwins(in, u, b)
+	in.RaiseTooLarge()
+	u.Alerts, _ = in.Worded()
 	return u
 }
 
 // claims gives the records that each say where the unit is now. Steps that merely led up to a later one make no
 // claim, seen or not: a receipt, and a handover that a transfusion followed.
-func claims(custody history) history {
-	current := knowledge{}.current(custody)
-	transfused := len(current) > 0 && current.last().Kind == KindTransfusion
-	return slices.DeleteFunc(current, func(r *Record) bool {
-		return r.Kind == KindBloodReceive || transfused && r.Kind == KindBloodHandover
+func claims(custody record.History) record.History {
+	current := record.Knowledge{}.Current(custody)
+	transfused := len(current) > 0 && current.Last().Kind == record.KindTransfusion
+	return slices.DeleteFunc(current, func(r *record.Record) bool {
+		return r.Kind == record.KindBloodReceive || transfused && r.Kind == record.KindBloodHandover
 	})
 }
 
 // Apply takes the unit's next standing record. Nothing but a correction brings back a unit that was used or discarded.
-func (u *Unit) Apply(r *Record) {
+func (u *Unit) Apply(r *record.Record) {
 	fate, holder := custodyAfter(r)
 	switch r.Kind {
-	case KindBloodReceive:
+	case record.KindBloodReceive:
 		u.Group = cmp.Or(r.Field("group"), u.Group)
 		u.Product = cmp.Or(productOf(r), u.Product)
-		u.takeExpiry(r.get("expires"))
+		u.takeExpiry(r.Get("expires"))
 		if u.Fate != FateUnknown { // a receipt written offline can land after what followed it
 			return
 		}
-	case KindBloodHandover:
+	case record.KindBloodHandover:
 		u.OutSince = cmp.Or(u.OutSince, r.At())
-		u.untimed = u.untimed || r.misfit(atForm) != ""
-	case KindBloodReturn:
-		u.untimed = u.untimed || r.misfit(atForm) != ""
+		u.untimed = u.untimed || r.Misfit(record.AtForm) != ""
+	case record.KindBloodReturn:
+		u.untimed = u.untimed || r.Misfit(record.AtForm) != ""
 		if u.OutSince != 0 {
 			u.LongestOut = max(u.LongestOut, r.At()-u.OutSince)
 			u.OutSince = 0
 		}
-	case KindTransfusion:
+	case record.KindTransfusion:
 		u.addPatient(r)
 	}
 	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
@@ -155,26 +154,26 @@ func (u *Unit) Apply(r *Record) {
 	}
 }
 
-func (u *Unit) addPatient(transfusion *Record) {
-	key := transfusion.Key(PatientType)
-	if key == "" || u.bands[transfusion.band()] {
+func (u *Unit) addPatient(transfusion *record.Record) {
+	key := transfusion.Key(record.PatientType)
+	if key == "" || u.bands[transfusion.Band()] {
 		return
 	}
 	if u.bands == nil {
 		u.bands = map[string]bool{}
 	}
-	u.bands[transfusion.band()] = true
+	u.bands[transfusion.Band()] = true
 	u.Patients = append(u.Patients, key)
 }
 
 func (u *Unit) takeExpiry(v gjson.Result) {
 	if expires, ok := expiry(v); ok {
 		if day, err := time.Parse(time.DateOnly, v.Str); err == nil {
-			expires = StartOfDay(day.AddDate(0, 0, 1), u.zone).UnixMilli() - 1 // a date alone lasts to the end of that day
+			expires = record.StartOfDay(day.AddDate(0, 0, 1), u.zone).UnixMilli() - 1 // a date alone lasts to the end of that day
 		}
 		u.Expires = expires
 		u.UnreadExpires = ""
-	} else if written := asWritten(v); written != "" {
+	} else if written := record.AsWritten(v); written != "" {
 		u.Expires = 0
 		u.UnreadExpires = written
 	}
@@ -182,48 +181,36 @@ func (u *Unit) takeExpiry(v gjson.Result) {
 
 // expiry refuses a year such as 0027, which a date field makes of two digits.
 func expiry(v gjson.Result) (ms int64, ok bool) {
-	ms, _ = moment(v, time.UTC)
+	ms, _ = record.MomentOf(v, time.UTC)
 	return ms, ms > 0
 }
 
 // custodyAfter says where one record leaves a unit.
-func custodyAfter(r *Record) (fate, holder string) {
+func custodyAfter(r *record.Record) (fate, holder string) {
 	switch r.Kind {
-	case KindBloodReceive, KindBloodReturn:
+	case record.KindBloodReceive, record.KindBloodReturn:
 		return FateInStock, r.Field("holder")
-	case KindBloodHandover:
+	case record.KindBloodHandover:
 		return FateOut, r.Field("to")
-	case KindBloodDiscard:
+	case record.KindBloodDiscard:
 		return FateDiscarded, ""
-	case KindTransfusion:
-		return FateTransfused, r.Key(PatientType)
+	case record.KindTransfusion:
+		return FateTransfused, r.Key(record.PatientType)
 	}
 	return "", ""
 }
 
-func whose(r *Record) string {
+func whose(r *record.Record) string {
 	fate, holder := custodyAfter(r)
-	return joined(" ", spaced(fate), bracketed(holder))
+	return words.Joined(" ", words.Spaced(fate), words.Bracketed(holder))
 }
 
 // whoseBand is the same for records that differ only in how they spell a holder, or in which of a patient's wristbands they name.
-func whoseBand(r *Record, recipient string) string {
-	if r.Kind == KindTransfusion && recipient != "" {
+func whoseBand(r *record.Record, recipient string) string {
+	if r.Kind == record.KindTransfusion && recipient != "" {
 		return recipient
 	}
-	return KeyOf(whose(r))
-}
-
-// familyOfAny gives a family that has one of some wristbands. It takes nothing from the fold's allowance, whose chart
-// would otherwise be cut and counted by this reading and not by its own.
-func (s Site) familyOfAny(keys []string) (*family, error) {
-	if s.charted != nil && slices.ContainsFunc(keys, func(key string) bool { return s.charted.wearer(key) != nil }) {
-		return s.charted, nil
-	}
-	if a := s.allowance; a != nil {
-		s, _ = s.Within(a.read, Need{Kinds: CaseKinds})
-	}
-	return s.family(keys[0])
+	return record.KeyOf(whose(r))
 }
 
 // joinRecipients leaves a unit one patient if all of its patients' wristbands are merged, and then gives their key.
@@ -232,15 +219,15 @@ func (s Site) joinRecipients(u *Unit) string {
 	if len(u.Patients) < 2 {
 		return ""
 	}
-	f, err := s.familyOfAny(u.Patients)
-	if err != nil {
-		return ""
+	onePatient := s.OnePatient
+	if onePatient == nil {
+		onePatient = s.onePatient
 	}
-	u.PatientChains = f.chains
-	if slices.ContainsFunc(u.Patients, func(key string) bool { return f.wearer(key) != f.wearer(u.Patients[0]) }) {
-		return ""
+	key, read := onePatient(u.Patients)
+	u.PatientChains = read
+	if key != "" {
+		u.Holder = key
+		u.Patients = []string{key}
 	}
-	u.Holder = f.wearer(u.Patients[0]).survivor
-	u.Patients = []string{u.Holder}
-	return u.Holder
+	return key
 }

@@ -115,7 +115,7 @@ func TestAProcedureThatWasNotDoneUsesNoUnit(t *testing.T) {
 		u, err := site(s).Unit("G1")
 		p := patient(t, s, "P")
 		equal(t, status, []any{err, u.Fate, len(p.Alerts), len(p.Transfusions), len(p.Surgeries)}, []any{nil, "in_stock", 0, 0, 0})
-		mentions(t, "its line", []string{p.Timeline[1].Describe()}, "Not transfused")
+		mentions(t, "its line", []string{clinic.Describe(p.Timeline[1])}, "Not transfused")
 	}
 }
 

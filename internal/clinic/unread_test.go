@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestALineSaysWhatWasNotUnderstood(t *testing.T) {
@@ -25,7 +26,7 @@ func TestALineSaysWhatWasNotUnderstood(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "P", c.kind, "%s", c.body)
-		equal(t, c.body, clinic.NewRecord(&s.Entries[0]).Describe(), c.want)
+		equal(t, c.body, clinic.Describe(record.NewRecord(&s.Entries[0])), c.want)
 	}
 }
 

@@ -3,13 +3,15 @@ package clinic
 import (
 	"slices"
 	"strconv"
+
+	"lifeboat/internal/clinic/record"
 )
 
 // untimedDoses raises the doses whose time was not understood. They count as given when they were written, so what
 // the chart says of the last dose and the next one is wrong.
-func (in *inbox) untimedDoses(doses history) {
+func untimedDoses(in *record.Inbox, doses record.History) {
 	const mostNamed = 3
-	untimed := slices.DeleteFunc(doses, func(r *Record) bool { return r.unreadTime() == "" })
+	untimed := slices.DeleteFunc(doses, func(r *record.Record) bool { return r.UnreadTime() == "" })
 	if len(untimed) == 0 {
 		return
 	}
@@ -17,5 +19,5 @@ func (in *inbox) untimedDoses(doses history) {
 	if len(untimed) > 1 {
 		headline = "The times of " + strconv.Itoa(len(untimed)) + " doses were not understood"
 	}
-	in.raise(AlertUntimed, headline, untimed[max(len(untimed)-mostNamed, 0):], (*Record).Describe)
+	in.Raise(record.AlertUntimed, headline, untimed[max(len(untimed)-mostNamed, 0):], Describe)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 )
 
@@ -73,7 +74,7 @@ func TestAFHIRAllergyWarnsWhereverItNamesItsSubstance(t *testing.T) {
 		s := clinictest.New()
 		s.Write(0, "P", "allergy", `{"resourceType":"AllergyIntolerance",%s}`, fields)
 		mentions(t, fields, []string{warnings(t, s, "drug_dose", `{"drug":"amoxicillin"}`)}, "Allergic to Penicillin")
-		mentions(t, "its line", []string{patient(t, s, "P").Timeline[0].Describe()}, "Allergy: Penicillin")
+		mentions(t, "its line", []string{clinic.Describe(patient(t, s, "P").Timeline[0])}, "Allergy: Penicillin")
 	}
 }
 

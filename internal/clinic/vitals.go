@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -34,7 +36,7 @@ var measures = []measure{
 }
 
 // in gives the reading that a record has, or nothing. Half a blood pressure shows which half it is.
-func (m measure) in(r *Record) string {
+func (m measure) in(r *record.Record) string {
 	if len(m.fields) == 1 {
 		return r.Field(m.fields[0])
 	}
@@ -43,19 +45,19 @@ func (m measure) in(r *Record) string {
 	if systolic == "" && diastolic != "" {
 		systolic = "?"
 	}
-	return joined("/", systolic, diastolic)
+	return words.Joined("/", systolic, diastolic)
 }
 
-func (m measure) unlikelyIn(r *Record) bool {
-	outside := slices.ContainsFunc(likelyRanges[KindVitals], func(likely likelyRange) bool {
+func (m measure) unlikelyIn(r *record.Record) bool {
+	outside := slices.ContainsFunc(likelyRanges[record.KindVitals], func(likely likelyRange) bool {
 		_, outside := likely.excludes(r)
 		return outside && slices.Contains(m.fields, likely.field)
 	})
-	return outside || len(m.fields) > 1 && r.pressureDoubt() != ""
+	return outside || len(m.fields) > 1 && pressureDoubt(r) != ""
 }
 
 // quicklyIn is in, for a search through a long chart.
-func (m measure) quicklyIn(r *Record) string {
+func (m measure) quicklyIn(r *record.Record) string {
 	if !m.mayBeIn(r) {
 		return ""
 	}
@@ -63,12 +65,12 @@ func (m measure) quicklyIn(r *Record) string {
 }
 
 // mayBeIn is a quick test, for a sign that a long chart has never had.
-func (m measure) mayBeIn(r *Record) bool {
+func (m measure) mayBeIn(r *record.Record) bool {
 	return slices.ContainsFunc(m.fields, func(field string) bool { return bytes.Contains(r.Body, []byte(field)) })
 }
 
 // signs gives the last reading of each sign, from vitals that are in order of care.
-func signs(vitals history) []Sign {
+func signs(vitals record.History) []Sign {
 	found := []Sign{}
 	for _, m := range measures {
 		for _, r := range slices.Backward(vitals) {
@@ -81,10 +83,10 @@ func signs(vitals history) []Sign {
 	return found
 }
 
-func describeVitals(r *Record) string {
+func describeVitals(r *record.Record) string {
 	var readings []string
 	for _, m := range measures {
-		readings = append(readings, labelled(m.name, m.in(r)))
+		readings = append(readings, words.Labelled(m.name, m.in(r)))
 	}
-	return joined(": ", "Vitals", joined(", ", readings...))
+	return words.Joined(": ", "Vitals", words.Joined(", ", readings...))
 }

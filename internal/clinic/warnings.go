@@ -6,22 +6,21 @@ import (
 	"strconv"
 	"time"
 
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
-// onTime is how early a dose may be without a warning, or a quarter of its interval if that is less.
-const onTime = 30 * time.Minute
-
 // weighedKinds are those that can draw a warning from the chart.
-var weighedKinds = []string{KindOrder, KindDose, KindAllergy, KindMove}
+var weighedKinds = []string{record.KindOrder, record.KindDose, record.KindAllergy, record.KindMove}
 
 // Warnings lists the reasons to think again before making a write, by its patient's chart as it stands now, which is a
 // time in Unix milliseconds. They are advice: a record of care is always kept.
 func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
-	draft := NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
-	draft.zone = s.Zone
+	draft := record.NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	draft.Zone = s.Zone
 	var warnings []string
-	if key := draft.Key(PatientType); key != "" && slices.Contains(weighedKinds, draft.Kind) {
+	if key := draft.Key(record.PatientType); key != "" && slices.Contains(weighedKinds, draft.Kind) {
 		who, err := s.person(key)
 		if err != nil {
 			return nil, err
@@ -32,59 +31,59 @@ func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 		}
 		warnings = append(warnings, s.readmission(who, draft), s.beforeArrival(who, draft))
 	}
-	for _, doubt := range draft.doubts() {
+	for _, doubt := range doubtsOf(draft) {
 		warnings = append(warnings, "Check: "+doubt+".")
 	}
-	if draft.At() > now+atTheTime.Milliseconds() {
-		warnings = append(warnings, s.date(draft.At())+" is in the future.")
+	if draft.At() > now+record.AtTheTime.Milliseconds() {
+		warnings = append(warnings, record.Site(s).Date(draft.At())+" is in the future.")
 	}
 	return append([]string{}, slices.DeleteFunc(warnings, func(text string) bool { return text == "" })...), nil
 }
 
 // ending gives the discharge or the death that had ended the patient's stay by the time of a draft, or nil.
-func (p person) ending(draft *Record) *Record {
+func (p person) ending(draft *record.Record) *record.Record {
 	end := p.passage().death
 	if end == nil {
-		if current := p.whereabouts(p.passage().knowledge); len(current.of(KindDischarge)) == len(current) {
-			end = current.last()
+		if current := p.whereabouts(p.passage().Knowledge); len(current.Of(record.KindDischarge)) == len(current) {
+			end = current.Last()
 		}
 	}
-	if end == nil || draft.doneEarlier() && draft.At() < end.At() {
+	if end == nil || draft.DoneEarlier() && draft.At() < end.At() {
 		return nil
 	}
 	return end
 }
 
 // readmission warns of a move that would begin a stay, since it may only be meant to undo a discharge.
-func (s Site) readmission(who person, draft *Record) string {
-	if draft.Kind != KindMove {
+func (s Site) readmission(who person, draft *record.Record) string {
+	if draft.Kind != record.KindMove {
 		return ""
 	}
 	end := who.ending(draft)
 	switch {
-	case end == nil || end.Died() && !s.suggestsLife(draft):
+	case end == nil || Died(end) && !s.suggestsLife(draft):
 		return ""
-	case end.Died():
+	case Died(end):
 		return s.ended(end) + " A move does not undo that. If it is wrong, correct it."
 	}
 	return s.ended(end) + " A move begins a new stay, without the last one's triage and orders. If they never left, correct the discharge."
 }
 
-func (s Site) ended(end *Record) string {
-	if end.Died() {
-		return "This patient is recorded as having died, at " + s.date(end.At()) + "."
+func (s Site) ended(end *record.Record) string {
+	if Died(end) {
+		return "This patient is recorded as having died, at " + record.Site(s).Date(end.At()) + "."
 	}
-	return "This patient was " + whereabouts(end) + " at " + s.date(end.At()) + "."
+	return "This patient was " + whereabouts(end) + " at " + record.Site(s).Date(end.At()) + "."
 }
 
 // beforeArrival warns of a dose that is dated so long before the patient first came that its month or year may be a slip.
-func (s Site) beforeArrival(who person, draft *Record) string {
+func (s Site) beforeArrival(who person, draft *record.Record) string {
 	const margin = 7 * 24 * time.Hour
-	registrations := who.passage().ordered.of(KindRegister)
-	if draft.Kind != KindDose || len(registrations) == 0 || draft.At() > registrations[0].At()-margin.Milliseconds() {
+	registrations := who.passage().ordered.Of(record.KindRegister)
+	if draft.Kind != record.KindDose || len(registrations) == 0 || draft.At() > registrations[0].At()-margin.Milliseconds() {
 		return ""
 	}
-	return s.date(draft.At()) + " is long before this patient was registered, at " + s.date(registrations[0].At()) + "."
+	return record.Site(s).Date(draft.At()) + " is long before this patient was registered, at " + record.Site(s).Date(registrations[0].At()) + "."
 }
 
 // A drugCheck weighs one draft against a patient's drugs and allergies. Its methods give a warning, or nothing.
@@ -93,22 +92,22 @@ type drugCheck struct {
 	who     person
 	chart   *drugChart
 	classes DrugClasses
-	draft   *Record
+	draft   *record.Record
 }
 
-func (s Site) drugWarnings(who person, draft *Record) ([]string, error) {
+func (s Site) drugWarnings(who person, draft *record.Record) ([]string, error) {
 	classes, err := ParseDrugClasses(cmp.Or(s.DrugClasses, DefaultDrugClasses))
 	if err != nil {
 		return nil, err
 	}
 	c := drugCheck{site: s, who: who, chart: who.drugChart(), classes: classes, draft: draft}
 	switch {
-	case draft.Kind == KindAllergy:
-		return c.ordersAgainst(draft.Allergy()), nil
-	case draft.Kind == KindOrder && draft.Field("stop") == "":
-		return append(c.allergies(draft.Drug()), c.gone(), c.alreadyOrdered()), nil
-	case draft.Kind == KindDose && draft.Given():
-		dose := draft.dose()
+	case draft.Kind == record.KindAllergy:
+		return c.ordersAgainst(AllergyOf(draft)), nil
+	case draft.Kind == record.KindOrder && draft.Field("stop") == "":
+		return append(c.allergies(DrugOf(draft)), c.gone(), c.alreadyOrdered()), nil
+	case draft.Kind == record.KindDose && Given(draft):
+		dose := doseOf(draft)
 		order := c.chart.orderOf(&dose)
 		drug := c.chart.drugOf(&dose)
 		return append(c.allergies(drug), c.gone(), c.notToBeGiven(drug, order), cmp.Or(c.tooSoon(drug, order), c.notBegun(order))), nil
@@ -119,8 +118,8 @@ func (s Site) drugWarnings(who person, draft *Record) ([]string, error) {
 func (c drugCheck) allergies(drug string) (warnings []string) {
 	for _, a := range c.who.allergies() {
 		if class, clashes := c.classes.clash(drug, a.Substance); clashes {
-			warnings = append(warnings, joined(" ", "Allergic to "+joined(" ", a.Substance, bracketed(a.Reaction))+".",
-				around(capital(drug)+" is in the same class: ", class, ".")))
+			warnings = append(warnings, words.Joined(" ", "Allergic to "+words.Joined(" ", a.Substance, words.Bracketed(a.Reaction))+".",
+				words.Around(words.Capital(drug)+" is in the same class: ", class, ".")))
 		}
 	}
 	return warnings
@@ -145,8 +144,8 @@ func (c drugCheck) gone() string {
 
 func (c drugCheck) alreadyOrdered() string {
 	for _, o := range c.chart.orders {
-		if o.Open() && drugKey(o.Drug) == drugKey(c.draft.Drug()) {
-			return "There is already an open order for " + joined(" ", o.Drug, o.Dose, o.Route) + "."
+		if o.Open() && drugKey(o.Drug) == drugKey(DrugOf(c.draft)) {
+			return "There is already an open order for " + words.Joined(" ", o.Drug, o.Dose, o.Route) + "."
 		}
 	}
 	return ""
@@ -155,7 +154,7 @@ func (c drugCheck) alreadyOrdered() string {
 // notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.
 func (c drugCheck) notToBeGiven(drug string, o *Order) string {
 	if o == nil && c.draft.Ref("order") != (event.ID{}) {
-		return "The order" + around(" for ", drug, "") + " is no longer on this chart. Look at what has been corrected."
+		return "The order" + words.Around(" for ", drug, "") + " is no longer on this chart. Look at what has been corrected."
 	}
 	if o == nil {
 		o = c.lastOrderOf(drug)
@@ -166,14 +165,14 @@ func (c drugCheck) notToBeGiven(drug string, o *Order) string {
 	due, err := strconv.Atoi(c.draft.Field("due"))
 	switch {
 	case o.Lapsed && c.gone() != "":
-	case o.Stopped && (!c.draft.doneEarlier() || o.stoppedAt <= c.draft.At()):
+	case o.Stopped && (!c.draft.DoneEarlier() || o.stoppedAt <= c.draft.At()):
 		return "The order for " + o.Drug + " has been stopped."
 	case o.OnHold:
 		return "The order for " + o.Drug + " is on hold."
 	case o.spent:
 		return "This order was for one dose, which has been given."
 	case err == nil && due < o.Due && o.Withheld != nil:
-		return "This dose has just been recorded as not given" + around(": ", o.Withheld.Reason, "") + "."
+		return "This dose has just been recorded as not given" + words.Around(": ", o.Withheld.Reason, "") + "."
 	case err == nil && due < o.Due:
 		return "Someone has recorded a dose of this order since this form was opened."
 	}
@@ -192,9 +191,9 @@ func (c drugCheck) lastOrderOf(drug string) *Order {
 // leastApart is how soon, in milliseconds, a dose of an order or of none may follow another without a warning.
 func leastApart(o *Order) int64 {
 	if o != nil && o.EveryH > 0 {
-		return o.every() - min(onTime.Milliseconds(), o.every()/4)
+		return o.every() - min(record.OnTime.Milliseconds(), o.every()/4)
 	}
-	return doseMatters.Milliseconds()
+	return record.DoseMatters.Milliseconds()
 }
 
 // tooSoon warns of the nearest dose of the same drug, under any order or none. For a dose from paper that may be a later one.
@@ -212,10 +211,10 @@ func (c drugCheck) tooSoon(drug string, o *Order) string {
 	if nearest == nil {
 		return ""
 	}
-	given := joined(" ", capital(c.chart.drugOf(nearest)), nearest.Dose, "was given", c.site.attribution(nearest.record))
-	span := duration(time.Duration(least) * time.Millisecond)
+	given := words.Joined(" ", words.Capital(c.chart.drugOf(nearest)), nearest.Dose, "was given", record.Site(c.site).Attribution(nearest.record))
+	span := words.Duration(time.Duration(least) * time.Millisecond)
 	switch {
-	case nearest.At > at+atTheTime.Milliseconds():
+	case nearest.At > at+record.AtTheTime.Milliseconds():
 		return given + ", " + span + " after this dose."
 	case o != nil && o.EveryH > 0:
 		return "This dose is early. " + given + ", " + span + " before."
@@ -225,11 +224,11 @@ func (c drugCheck) tooSoon(drug string, o *Order) string {
 
 // notBegun warns of the first dose of an order that is for later. One from paper that names no order was not given under it.
 func (c drugCheck) notBegun(o *Order) string {
-	if o == nil || o.Due > 1 || o.start <= max(c.draft.At(), c.draft.Time)+onTime.Milliseconds() {
+	if o == nil || o.Due > 1 || o.start <= max(c.draft.At(), c.draft.Time)+record.OnTime.Milliseconds() {
 		return ""
 	}
-	if c.draft.doneEarlier() && c.draft.Ref("order") != o.ID {
+	if c.draft.DoneEarlier() && c.draft.Ref("order") != o.ID {
 		return ""
 	}
-	return "This dose is early. The first is due at " + c.site.date(o.start) + "."
+	return "This dose is early. The first is due at " + record.Site(c.site).Date(o.start) + "."
 }

@@ -14,6 +14,3 @@ func (s Site) Find(key string) (Summary, error) {
 	sum, _ := s.stayOf(*wearer)
 	return sum, nil
 }
-
-// Carer is who was using the phone when a record was written on it, if the record says.
-func (r *Record) Carer() string { return r.Field("recorder", "by") }

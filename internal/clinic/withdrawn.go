@@ -3,6 +3,7 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -12,8 +13,8 @@ const mostNamedCare = 64
 // withdrawn reports whether a chart has records, and none that stands says anything of a patient. That is what is left
 // of a wristband that was written on by mistake, and then corrected.
 func (s Site) withdrawn(p person) bool {
-	isCare := func(r *Record) bool { return !r.Struck && r.movable() }
-	return len(p.history) > 0 && !slices.ContainsFunc(p.history, isCare) && !s.allowance.omittedCare(p)
+	isCare := func(r *record.Record) bool { return !r.Struck && r.Movable() }
+	return len(p.History) > 0 && !slices.ContainsFunc(p.History, isCare) && !s.allowance().omittedCare(p)
 }
 
 // omittedCare reports whether a record that was left out of a family's chains may stand, and be this patient's.
@@ -22,8 +23,8 @@ func (a *Allowance) omittedCare(p person) bool {
 		return false
 	}
 	f := p.family
-	struck := p.struck()
-	moved := f.all.moves()
+	struck := p.Struck()
+	moved := f.all.Moves()
 	for _, entity := range f.chains {
 		chain := a.abridged[entity]
 		if chain == nil {

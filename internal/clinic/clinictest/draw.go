@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -88,16 +88,16 @@ func (w *Ward) draw() (keys, kind, fields string) {
 	last, anyWritten := w.earlier("")
 	switch n := w.random.IntN(20); {
 	case n < 2 && anyWritten:
-		return w.pick(last.keys, last.keys, last.keys, key), clinic.KindCorrection, fmt.Sprintf(`"target":%q`, last.id)
+		return w.pick(last.keys, last.keys, last.keys, key), record.KindCorrection, fmt.Sprintf(`"target":%q`, last.id)
 	case n == 2:
-		return key + " " + other, clinic.KindMerge, fmt.Sprintf(`"into":%q`, other)
+		return key + " " + other, record.KindMerge, fmt.Sprintf(`"into":%q`, other)
 	case n == 3 && anyWritten && slices.Contains(w.Keys, last.keys) && last.keys != other:
 		other = w.pick(other, other, strings.ToLower(other))
-		return last.keys + " " + other, clinic.KindSplit, fmt.Sprintf(`"into":%q,"records":[%q]`, other, last.id)
+		return last.keys + " " + other, record.KindSplit, fmt.Sprintf(`"into":%q,"records":[%q]`, other, last.id)
 	case n == 4:
-		return w.pick(w.units...), clinic.KindBloodReceive, fmt.Sprintf(`"group":%q`, w.pick("O-", "A RhD positive"))
+		return w.pick(w.units...), record.KindBloodReceive, fmt.Sprintf(`"group":%q`, w.pick("O-", "A RhD positive"))
 	case n == 5:
-		return key + " " + w.pick(w.units...), clinic.KindTransfusion, `"volume_ml":250`
+		return key + " " + w.pick(w.units...), record.KindTransfusion, `"volume_ml":250`
 	case n < 11:
 		return w.drawCare(key)
 	}
@@ -109,34 +109,34 @@ func (w *Ward) drawWhereabouts() (kind, fields string) {
 	place := fmt.Sprintf(`"ward":%q,"bed":%q`, w.pick("A", "A", "B", "Theatre", "Mortuary"), w.pick("", "1", "2"))
 	switch w.random.IntN(9) {
 	case 0, 1, 2:
-		return clinic.KindRegister, fmt.Sprintf(`"admit":true,%s,"name":%q,"sex":%q,"complaint":%q,"blood_group":%q`, place,
+		return record.KindRegister, fmt.Sprintf(`"admit":true,%s,"name":%q,"sex":%q,"complaint":%q,"blood_group":%q`, place,
 			w.pick("Omar", "Omar", "Omar Said", "", "Imani"), w.pick("male", "unknown"), w.pick("burn", "fever", ""), w.pick("", "", "O+", "A+"))
 	case 3:
-		return clinic.KindRegister, w.pick(`"age":30`, `"name":"Omar"`, `"clear":["complaint"]`)
+		return record.KindRegister, w.pick(`"age":30`, `"name":"Omar"`, `"clear":["complaint"]`)
 	case 4, 5:
-		return clinic.KindMove, place
+		return record.KindMove, place
 	case 6:
-		return clinic.KindTriage, fmt.Sprintf(`"category":%q`, w.pick("red", "yellow", "green"))
+		return record.KindTriage, fmt.Sprintf(`"category":%q`, w.pick("red", "yellow", "green"))
 	}
-	return clinic.KindDischarge, fmt.Sprintf(`"outcome":%q`, w.pick("home", "home", "transferred", "left", "died", "Deceased"))
+	return record.KindDischarge, fmt.Sprintf(`"outcome":%q`, w.pick("home", "home", "transferred", "left", "died", "Deceased"))
 }
 
 func (w *Ward) drawCare(key string) (keys, kind, fields string) {
 	drug := fmt.Sprintf(`"drug":%q`, w.pick("morphine", "Morphine sulfate", "amoxicillin"))
-	order, ordered := w.earlier(clinic.KindOrder)
+	order, ordered := w.earlier(record.KindOrder)
 	switch n := w.random.IntN(10); {
 	case n == 0 && ordered:
-		return order.keys, clinic.KindOrder, fmt.Sprintf(`"stop":%q`, order.id)
+		return order.keys, record.KindOrder, fmt.Sprintf(`"stop":%q`, order.id)
 	case n < 3 && ordered:
-		return order.keys, clinic.KindDose, fmt.Sprintf(`%s,"order":%q`, drug, order.id)
+		return order.keys, record.KindDose, fmt.Sprintf(`%s,"order":%q`, drug, order.id)
 	case n < 5:
-		return key, clinic.KindOrder, drug + w.pick(`,"every_h":4`, `,"every_h":8`, "")
+		return key, record.KindOrder, drug + w.pick(`,"every_h":4`, `,"every_h":8`, "")
 	case n == 5:
-		return key, clinic.KindDose, drug + w.pick("", `,"given":false`)
+		return key, record.KindDose, drug + w.pick("", `,"given":false`)
 	case n == 6:
-		return key, clinic.KindAllergy, fmt.Sprintf(`"substance":%q`, w.pick("penicillin", "latex"))
+		return key, record.KindAllergy, fmt.Sprintf(`"substance":%q`, w.pick("penicillin", "latex"))
 	case n == 7:
-		return key, clinic.KindSurgery, `"procedure":"washout"`
+		return key, record.KindSurgery, `"procedure":"washout"`
 	}
-	return key, clinic.KindVitals, fmt.Sprintf(`"pulse":%d`, 60+w.random.IntN(60))
+	return key, record.KindVitals, fmt.Sprintf(`"pulse":%d`, 60+w.random.IntN(60))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -172,12 +173,12 @@ func Merged(keys int) *Story {
 	phone := func(i int) event.PhoneID { return event.PhoneID(1 + i%140) }
 	for i := range keys {
 		key := fmt.Sprint("P-", i)
-		s.Write(phone(i), key, clinic.KindRegister, `{"name":"Name %d","blood_group":"O+"}`, i)
-		s.Write(phone(i), key, clinic.KindAllergy, `{"substance":"drug %d"}`, i)
+		s.Write(phone(i), key, record.KindRegister, `{"name":"Name %d","blood_group":"O+"}`, i)
+		s.Write(phone(i), key, record.KindAllergy, `{"substance":"drug %d"}`, i)
 		if i > 0 {
-			s.Write(phone(i), fmt.Sprint("P-", i-1, " ", key), clinic.KindMerge, `{"into":%q}`, key)
+			s.Write(phone(i), fmt.Sprint("P-", i-1, " ", key), record.KindMerge, `{"into":%q}`, key)
 		}
-		s.Write(phone(i+1), key, clinic.KindTriage, `{"category":"red"}`)
+		s.Write(phone(i+1), key, record.KindTriage, `{"category":"red"}`)
 	}
 	return s
 }

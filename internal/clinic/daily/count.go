@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -68,7 +69,7 @@ func ParseDay(text string, zone *time.Location) (Day, error) {
 }
 
 // Start is the day's first moment.
-func (d Day) Start() time.Time { return clinic.StartOfDay(d.date, d.date.Location()) }
+func (d Day) Start() time.Time { return record.StartOfDay(d.date, d.date.Location()) }
 
 // End is the next day's Start.
 func (d Day) End() time.Time { return Day{d.date.AddDate(0, 0, 1)}.Start() }

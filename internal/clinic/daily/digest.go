@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -58,7 +59,7 @@ type fact struct {
 }
 
 // countedKinds are the records that facts come from.
-var countedKinds = []string{clinic.KindRegister, clinic.KindMove, clinic.KindSurgery, clinic.KindDischarge}
+var countedKinds = []string{record.KindRegister, record.KindMove, record.KindSurgery, record.KindDischarge}
 
 // Digest finds the facts of one chart. It is told whether records that they rest on were left out for want of room.
 func Digest(c clinic.Case, cut bool) Patient {
@@ -75,8 +76,8 @@ func Digest(c clinic.Case, cut bool) Patient {
 			p.doubt(r, notArrived)
 		}
 	}
-	cared := slices.IndexFunc(c.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Kind != clinic.KindCorrection })
-	registered := slices.ContainsFunc(c.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Kind == clinic.KindRegister })
+	cared := slices.IndexFunc(c.Timeline, func(r *record.Record) bool { return !r.Struck && r.Kind != record.KindCorrection })
+	registered := slices.ContainsFunc(c.Timeline, func(r *record.Record) bool { return !r.Struck && r.Kind == record.KindRegister })
 	if cared >= 0 && !registered {
 		p.doubt(c.Timeline[cared], unregistered)
 	}
@@ -91,7 +92,7 @@ func Digest(c clinic.Case, cut bool) Patient {
 func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 	ticks := stay.Ticked()
 	returned := stay.Arrival != c.Stays[0].Arrival
-	if returned || slices.ContainsFunc(stay.Records, func(r *clinic.Record) bool { return r.Kind == clinic.KindRegister }) {
+	if returned || slices.ContainsFunc(stay.Records, func(r *record.Record) bool { return r.Kind == record.KindRegister }) {
 		p.add(stay.Arrival, fact{source: Arrival, with: codesOf(ticks)})
 		if len(c.Rivals) > 0 {
 			p.doubt(stay.Arrival, sharedBand)
@@ -111,12 +112,12 @@ func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 }
 
 // addDischarge gives when the patient left, which is never for one who is still on a board.
-func (p *Patient) addDischarge(c clinic.Case, r *clinic.Record) (left int64) {
+func (p *Patient) addDischarge(c clinic.Case, r *record.Record) (left int64) {
 	if r == nil {
 		return math.MaxInt64
 	}
-	inDispute := func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace && slices.Contains(a.Events, r.ID) }
-	outcome := slices.Index(outcomes, Source(strings.ToLower(r.Outcome())))
+	inDispute := func(a record.Alert) bool { return a.Kind == record.AlertPlace && slices.Contains(a.Events, r.ID) }
+	outcome := slices.Index(outcomes, Source(strings.ToLower(clinic.OutcomeOf(r))))
 	switch {
 	case slices.ContainsFunc(c.Alerts, inDispute):
 		p.doubt(r, disputed)
@@ -125,22 +126,22 @@ func (p *Patient) addDischarge(c clinic.Case, r *clinic.Record) (left int64) {
 		}
 	case outcome < 0:
 		p.doubt(r, oddOutcome)
-		p.addTicks(r.Ticks())
+		p.addTicks(clinic.TicksOf(r))
 	default:
-		p.add(r, fact{source: outcomes[outcome], with: codesOf(r.Ticks())})
-		p.addTicks(r.Ticks())
+		p.add(r, fact{source: outcomes[outcome], with: codesOf(clinic.TicksOf(r))})
+		p.addTicks(clinic.TicksOf(r))
 	}
 	return r.At()
 }
 
 func (p *Patient) addTicks(ticks []clinic.Tick) {
 	for _, t := range ticks {
-		p.add(t.Record, fact{source: tick, text: strings.Clone(t.Code()), with: codesOf(t.Record.Ticks())})
+		p.add(t.Record, fact{source: tick, text: strings.Clone(t.Code()), with: codesOf(clinic.TicksOf(t.Record))})
 	}
 }
 
 // add dates a fact by its record. One that may be of any day is counted on none.
-func (p *Patient) add(r *clinic.Record, f fact) {
+func (p *Patient) add(r *record.Record, f fact) {
 	if !dated(r) {
 		p.doubt(r, oddTime)
 		return
@@ -151,9 +152,9 @@ func (p *Patient) add(r *clinic.Record, f fact) {
 }
 
 // dated is false of a record whose time of care is given, and not understood.
-func dated(r *clinic.Record) bool {
+func dated(r *record.Record) bool {
 	field := "at"
-	if r.Kind == clinic.KindSurgery && r.Field("start") != "" {
+	if r.Kind == record.KindSurgery && r.Field("start") != "" {
 		field = "start"
 	}
 	_, understood := r.Moment(field)
@@ -162,14 +163,14 @@ func dated(r *clinic.Record) bool {
 
 // checkDate lists a record whose month or year may be mistyped on the day that it was written. It counts on the day
 // that it gives, whose report nobody may ever look at.
-func (p *Patient) checkDate(r *clinic.Record) {
+func (p *Patient) checkDate(r *record.Record) {
 	const day = 24 * 60 * 60 * 1000
 	if late := r.Written() - r.Began(); late > 14*day || late < -day {
 		p.facts = append(p.facts, fact{source: doubt, at: r.Written(), record: r.ID, text: farOff})
 	}
 }
 
-func (p *Patient) doubt(r *clinic.Record, reason string) {
+func (p *Patient) doubt(r *record.Record, reason string) {
 	if key := (doubtOf{r.ID, reason}); !p.doubted[key] {
 		p.doubted[key] = true
 		p.facts = append(p.facts, fact{source: doubt, at: r.Began(), record: r.ID, text: reason})

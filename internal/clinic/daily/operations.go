@@ -4,19 +4,20 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // addOperations counts each operation once, on the day that it began, with what its note and its addenda tick.
 func (p *Patient) addOperations(c clinic.Case) {
-	notes := map[event.ID]*clinic.Record{}
+	notes := map[event.ID]*record.Record{}
 	for _, r := range c.Timeline {
-		if r.Kind == clinic.KindSurgery && !r.Missing {
+		if r.Kind == record.KindSurgery && !r.Missing {
 			notes[r.ID] = r
 		}
 	}
-	var operations []*clinic.Record
-	ticked := map[*clinic.Record][]string{}
+	var operations []*record.Record
+	ticked := map[*record.Record][]string{}
 	for _, r := range c.Timeline {
 		if notes[r.ID] == nil || r.Struck || r.NotDone() {
 			continue
@@ -29,7 +30,7 @@ func (p *Patient) addOperations(c clinic.Case) {
 		if operation == r {
 			operations = append(operations, r)
 		}
-		ticked[operation] = append(ticked[operation], codesOf(r.Ticks())...)
+		ticked[operation] = append(ticked[operation], codesOf(clinic.TicksOf(r))...)
 	}
 	for _, operation := range operations {
 		codes := slices.Compact(slices.Sorted(slices.Values(ticked[operation])))
@@ -46,7 +47,7 @@ func (p *Patient) addOperations(c clinic.Case) {
 }
 
 // operationOf follows an addendum, which may be to another, to its operation. That is nil if it is not among the notes.
-func operationOf(r *clinic.Record, notes map[event.ID]*clinic.Record) *clinic.Record {
+func operationOf(r *record.Record, notes map[event.ID]*record.Record) *record.Record {
 	const longestChain = 100 // which also ends a ring
 	for range longestChain {
 		if r == nil || r.Field("addendum_to") == "" {

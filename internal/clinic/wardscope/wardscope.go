@@ -3,6 +3,7 @@ package wardscope
 
 import (
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -10,16 +11,16 @@ import (
 // Keep is a phone.Scope. It keeps every entity that is not a patient, and each patient who is registered in the
 // phone's ward or moves there. A patient registered with no ward belongs to the ward of the first author.
 func Keep(e *event.Entry, entity int, author, self roster.Member) bool {
-	kind := clinic.KindOf(e.Kind)
-	if clinic.TypeOf(e.Entities[entity]) != clinic.PatientType || kind == clinic.KindSplit {
+	kind := record.KindOf(e.Kind)
+	if record.TypeOf(e.Entities[entity]) != record.PatientType || kind == record.KindSplit {
 		return true // a split does not say which wards its patients are in
 	}
-	if kind == clinic.KindRegister || kind == clinic.KindMove {
-		if ward := clinic.NewRecord(e).Place().Ward; ward != "" {
+	if kind == record.KindRegister || kind == record.KindMove {
+		if ward := clinic.PlaceOf(record.NewRecord(e)).Ward; ward != "" {
 			return clinic.SameWard(ward, self.Ward)
 		}
 	}
 	// Counts start again in each term, so after a server's restart a patient may be kept by one more ward.
 	first := entity < len(e.Counts) && e.Counts[entity] == 1
-	return (first || kind == clinic.KindMerge) && clinic.SameWard(author.Ward, self.Ward)
+	return (first || kind == record.KindMerge) && clinic.SameWard(author.Ward, self.Ward)
 }

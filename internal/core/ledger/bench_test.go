@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
@@ -87,7 +87,7 @@ func history(b *testing.B, p workload.Params) *runstore.Store {
 	sealer, counts, at := signer(b, firstTerm), map[event.Entity]uint32{}, event.Position{Term: firstTerm}
 	generate(b, p, func(e event.Event) {
 		at.Seq++
-		entry := event.Entry{Event: e, Position: at, Stamped: e.Time / 1000, Essential: slices.Contains(clinic.EssentialKinds, e.Kind)}
+		entry := event.Entry{Event: e, Position: at, Stamped: e.Time / 1000, Essential: slices.Contains(record.EssentialKinds, e.Kind)}
 		for _, entity := range e.Entities {
 			counts[entity]++
 			entry.Counts = append(entry.Counts, counts[entity])

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/census"
@@ -182,7 +183,7 @@ func withAnUnmarkedAllergy(t *testing.T, care census.Care, left run.Parts) (earl
 	must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "Allergy", Body: []byte(`{"substance":"latex"}`)}))
 	s.syncAll()
 	unmarked := s.server.Term()
-	s.cfg.Essential = clinic.EssentialKinds
+	s.cfg.Essential = record.EssentialKinds
 	s.restart()
 	s.connect(s.phones...)
 	s.run(2 * time.Second)

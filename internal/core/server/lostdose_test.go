@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/knownbug"
@@ -15,7 +16,7 @@ import (
 
 func TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose(t *testing.T) {
 	const page = 8
-	dosed := event.Entity{Type: clinic.PatientType, Key: "dosed"}
+	dosed := event.Entity{Type: record.PatientType, Key: "dosed"}
 	s := newSite(t, server.Config{PageSize: page, Care: clinic.Care{}}, make([]phone.Config, 7)...)
 	for _, w := range []event.Write{clinical("drug_order", `{"drug":"insulin"}`, dosed), clinical("drug_dose", `{"drug":"insulin"}`, dosed), pressure(1)} {
 		must(s.phones[0].Write(s.now, w))

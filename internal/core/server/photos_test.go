@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -80,7 +81,7 @@ func TestPhotosAreCodedApartAndComeLast(t *testing.T) {
 }
 
 func TestAChartThatLacksOnlyAPhotoIsServed(t *testing.T) {
-	for _, kind := range []string{"photo", clinic.KindDose} {
+	for _, kind := range []string{"photo", record.KindDose} {
 		cfg := server.Config{PageSize: sharesPage, Care: clinic.Care{}, SyncPeriod: time.Second}
 		s := newSite(t, cfg, slices.Repeat([]phone.Config{{SyncPeriod: 1000 * time.Hour}}, 12)...)
 		body := fmt.Appendf(nil, `{"image":"%040000d"}`, 0)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/knownbug"
@@ -57,7 +58,7 @@ func TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace(t *testing.T) {
 }
 
 func TestAWriteThatHasMovedBeforeItsPredecessorRaisesAnAlert(t *testing.T) {
-	if alerts := resentToAnOlderLeader(t, false).patient().Alerts; len(alerts) != 1 || alerts[0].Kind != clinic.AlertOrder {
+	if alerts := resentToAnOlderLeader(t, false).patient().Alerts; len(alerts) != 1 || alerts[0].Kind != record.AlertOrder {
 		t.Errorf("the alerts are %+v", alerts)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
@@ -239,7 +240,7 @@ func TestAFirstStampThatComesLateUndoesNothingThatFollowedItsSecond(t *testing.T
 func TestAProgramWithOnlyAPagesEssentialsCanEndAStay(t *testing.T) {
 	cfg := phone.Config{Recalls: clinic.RelatedKinds}
 	s := newSite(t, server.Config{PageSize: 8, NoCustody: true}, cfg, cfg, cfg)
-	s.cfg.Essential = clinic.EssentialKinds
+	s.cfg.Essential = record.EssentialKinds
 	s.restart()
 	s.connect(s.phones...)
 	s.run(2 * time.Second)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -13,12 +13,12 @@ import (
 
 func TestPhonesOutvoteAServerWhoseClockIsFast(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
-	s.treat(s.phones[0], clinic.KindRegister, `{}`)
+	s.treat(s.phones[0], record.KindRegister, `{}`)
 	s.skew = 3 * time.Hour
 	s.replace()
 	s.connect(s.phones...)
 	s.run(5 * time.Second)
-	s.treat(s.phones[0], clinic.KindDose, `{"drug":"morphine"}`)
+	s.treat(s.phones[0], record.KindDose, `{"drug":"morphine"}`)
 	s.syncAll()
 	if alerts := s.summary().Alerts; len(alerts) > 0 {
 		t.Errorf("a prompt dose raised %q", alerts[0].Text)
@@ -47,7 +47,7 @@ func TestAPhoneAYearSlowWritesInTheSitesTime(t *testing.T) {
 			p.Receive(slow, send.Data)
 		}
 	}
-	must(p.Write(slow, clinical(clinic.KindDose, `{}`, inpatient)))
+	must(p.Write(slow, clinical(record.KindDose, `{}`, inpatient)))
 	if got := p.Outbox()[0].Event.Time; got != s.now.Wall {
 		t.Errorf("the write is dated %d ms from the site's time", got-s.now.Wall)
 	}

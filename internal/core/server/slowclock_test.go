@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -67,12 +68,12 @@ func TestAWriteThatIsListedTooEarlyIsNeverPassedOverInSilence(t *testing.T) {
 		},
 	}
 	for _, c := range []struct{ kind, earlier, later, alert string }{
-		{"triage", `{"category":"green"}`, `{"category":"red"}`, clinic.AlertTriage},
-		{"move", `{"ward":"1"}`, `{"ward":"2"}`, clinic.AlertPlace},
-		{"vitals", `{"systolic":125}`, `{"systolic":70}`, clinic.AlertOrder},
-		{"register", `{"blood_group":"A+"}`, `{"blood_group":"O-"}`, clinic.AlertGroup},
-		{"register", `{"ward":"1"}`, `{"ward":"2"}`, clinic.AlertOrder},
-		{"register", `{"complaint":"cough"}`, `{"complaint":"chest pain"}`, clinic.AlertOrder},
+		{"triage", `{"category":"green"}`, `{"category":"red"}`, record.AlertTriage},
+		{"move", `{"ward":"1"}`, `{"ward":"2"}`, record.AlertPlace},
+		{"vitals", `{"systolic":125}`, `{"systolic":70}`, record.AlertOrder},
+		{"register", `{"blood_group":"A+"}`, `{"blood_group":"O-"}`, record.AlertGroup},
+		{"register", `{"ward":"1"}`, `{"ward":"2"}`, record.AlertOrder},
+		{"register", `{"complaint":"cough"}`, `{"complaint":"chest pain"}`, record.AlertOrder},
 	} {
 		for first, writeFirst := range authors {
 			for second, writeSecond := range authors {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 )
@@ -45,7 +45,7 @@ func wholeBenchHistory(b *testing.B) (entries []event.Entry) {
 		}
 		e := event.Entry{Position: event.Position{Term: term, Seq: seq}, Stamped: (now + 20) / 1000}
 		e.Event = event.Event{ID: a.id, Time: now, Kind: w.Write.Kind, Entities: w.Write.Entities, Seen: a.seen, Body: w.Write.Body}
-		e.Essential = slices.Contains(clinic.EssentialKinds, e.Kind)
+		e.Essential = slices.Contains(record.EssentialKinds, e.Kind)
 		for _, entity := range e.Entities {
 			counts[entity]++
 			e.Counts = append(e.Counts, counts[entity])

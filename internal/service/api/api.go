@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
@@ -95,8 +95,8 @@ func newReader(backend control.Backend, log *slog.Logger) *api {
 		backend: backend, log: log, began: time.Now(),
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
 		lanes:    newLanes(),
-		patients: newFolds(clinic.PatientType, foldFamily),
-		units:    newFolds(clinic.UnitType, foldDonation),
+		patients: newFolds(record.PatientType, foldFamily),
+		units:    newFolds(record.UnitType, foldDonation),
 		cases:    cases.NewIndex(backend),
 	}
 }

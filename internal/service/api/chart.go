@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
@@ -38,7 +39,7 @@ type chart struct {
 	Records     int             `json:"records"`
 
 	complete bool // the reader will not take it early
-	timeline []*clinic.Record
+	timeline []*record.Record
 	stream   *clinic.Lines // set if the timeline has only what the state rests on
 	// again shows a thinner one of the chains that were abridged, just as it was then.
 	again map[event.Entity]func(event.Thinner) error
@@ -137,7 +138,7 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 	if err := c.fold(site, read); err != nil {
 		return false, err
 	}
-	omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
+	omitted := allowance.Omitted(record.TypeOf(c.Entity))
 	streamed := omitted > 0 && need.Lines < c.last
 	fits := c.room.fitsWhole()
 	switch {
@@ -180,14 +181,14 @@ func (c *chart) startStream(ctx context.Context, site clinic.Site, read reading)
 		return err
 	}
 	c.Records = 0 // some that were left out may be in two chains, or another patient's
-	return c.stream.Each(func(*clinic.Record) { c.Records++ })
+	return c.stream.Each(func(*record.Record) { c.Records++ })
 }
 
 // plain reports whether one chain has all of a chart's records, and nothing may be missing from it.
 func (read reading) plain(of event.Entity) bool {
 	chains := 0
 	for entity, c := range read {
-		if clinic.TypeOf(entity) == clinic.TypeOf(of) && len(c.Entries) > 0 {
+		if record.TypeOf(entity) == record.TypeOf(of) && len(c.Entries) > 0 {
 			if chains++; c.MayLack || c.Spared {
 				return false
 			}
@@ -199,7 +200,7 @@ func (read reading) plain(of event.Entity) bool {
 // holdsBack reports whether a rebuild keeps some of a chart's entries from its readers. A second reading could not tell which.
 func (read reading) holdsBack(of event.Entity) bool {
 	for entity, c := range read {
-		if clinic.TypeOf(entity) == clinic.TypeOf(of) && c.Unplaced && c.Standing.State == server.Rebuilding {
+		if record.TypeOf(entity) == record.TypeOf(of) && c.Unplaced && c.Standing.State == server.Rebuilding {
 			return true
 		}
 	}
@@ -218,7 +219,7 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 	var others glancer
 	taken := map[event.Entity]chainLoader{}
 	return func(e event.Entity, thin event.Thinner) (_ []event.Entry, err error) {
-		if taken[e] == nil && clinic.TypeOf(e) != clinic.TypeOf(c.Entity) {
+		if taken[e] == nil && record.TypeOf(e) != record.TypeOf(c.Entity) {
 			if entries, ok := others.read(ctx, a, e); ok {
 				return entries, nil
 			}
@@ -260,7 +261,7 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 	var named []event.Entity
 	err := a.peek(ctx, func(s *server.Server) {
 		named = s.Named()
-		if clinic.Folded(c.Entity) && !c.complete {
+		if record.Folded(c.Entity) && !c.complete {
 			load = s.EarlyChart(e, through)
 		} else {
 			load = s.ThinChart(e, through)
@@ -282,7 +283,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.mark = markOf(st)
 	c.Fingerprint = read[c.Entity].Fingerprint
 	c.Partial = c.Partial || mayLack
-	doubt := clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
+	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}
@@ -300,14 +301,14 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 
 // fold fills in the timeline and, for a type that has one, the state.
 func (c *chart) fold(site clinic.Site, read reading) (err error) {
-	switch clinic.TypeOf(c.Entity) {
-	case clinic.PatientType:
+	switch record.TypeOf(c.Entity) {
+	case record.PatientType:
 		c.Patient, err = site.Patient(c.Key)
 		if err == nil {
 			c.timeline = c.Patient.Timeline
 			c.Patient.Timeline = nil
 		}
-	case clinic.UnitType:
+	case record.UnitType:
 		c.Unit, err = site.Unit(c.Key)
 		if err == nil {
 			c.timeline = c.Unit.Timeline
@@ -330,7 +331,7 @@ func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool)
 	st = read[of].Standing
 	mayLack = read[of].MayLack
 	for entity, c := range read {
-		if entity == of || clinic.TypeOf(entity) != clinic.TypeOf(of) {
+		if entity == of || record.TypeOf(entity) != record.TypeOf(of) {
 			continue
 		}
 		st.Missing += c.Standing.Missing

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 )
@@ -16,7 +16,7 @@ func (read reading) early(of event.Entity) (early *server.Early) {
 	writtenOff := false
 	for entity, c := range read {
 		switch {
-		case entity != of && clinic.TypeOf(entity) != clinic.TypeOf(of):
+		case entity != of && record.TypeOf(entity) != record.TypeOf(of):
 		case !c.Standing.Unsettled():
 			writtenOff = writtenOff || c.MayLack || c.Standing.Missing > 0
 		case c.Early == nil:
@@ -49,7 +49,7 @@ func (c *chart) stayKnownSince(since time.Time) bool {
 }
 
 // narrow limits an early chart, and the doubt about it, to what it rests on.
-func (c *chart) narrow(doubt clinic.Doubt) clinic.Doubt {
+func (c *chart) narrow(doubt record.Doubt) record.Doubt {
 	doubt.Gaps = c.Early.WrittenOff
 	if c.Early.Since.IsZero() {
 		doubt.Rebuilding = false
@@ -69,7 +69,7 @@ func (a *api) hurry(ctx context.Context, c *chart, read reading) error {
 	return a.peek(ctx, func(s *server.Server) {
 		for entity, part := range read {
 			switch {
-			case !part.Standing.Unsettled() || clinic.TypeOf(entity) != clinic.TypeOf(c.Entity):
+			case !part.Standing.Unsettled() || record.TypeOf(entity) != record.TypeOf(c.Entity):
 			case whole:
 				s.Hurry(entity, true)
 			default:

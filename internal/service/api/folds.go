@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
@@ -180,7 +181,7 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 	f.versions = versions
 	stirred := map[kinship]bool{}
 	for entity := range changed {
-		if clinic.TypeOf(entity) == f.entityType {
+		if record.TypeOf(entity) == f.entityType {
 			f.makeDue(entity.Key)
 		}
 		if len(f.byKey) > 0 {

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/api/reply"
@@ -106,7 +106,7 @@ func sizeOf(r *http.Request) int64 {
 
 // quoteDeepBody puts in a string a body that an earlier release took and that JSON readers would give up on,
 // and the whole chart with it.
-func quoteDeepBody(r *clinic.Record) {
+func quoteDeepBody(r *record.Record) {
 	if event.TooDeep(r.Body) {
 		r.Body = append(jsontext.AppendString([]byte(`{"nested_too_deeply":`), string(r.Body)), '}')
 	}

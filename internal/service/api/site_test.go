@@ -16,7 +16,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
@@ -55,7 +55,7 @@ type site struct {
 }
 
 func newSite(t testing.TB, phones int, settings server.Config) *site {
-	settings.Essential = clinic.EssentialKinds
+	settings.Essential = record.EssentialKinds
 	s := &site{t: t, kit: must(kit.New("Ridge", nil, time.Now(), rand.Reader))}
 	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings}
 	check(folder.Init(s.cfg.Dir, s.kit))

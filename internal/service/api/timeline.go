@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/service/export/jsontext"
 )
 
@@ -14,7 +15,7 @@ import (
 const sendAt = 32 << 10
 
 // eachLine visits the lines that are wanted.
-func (c *chart) eachLine(visit func(*clinic.Record)) error {
+func (c *chart) eachLine(visit func(*record.Record)) error {
 	if c.stream == nil {
 		for _, r := range c.timeline[max(len(c.timeline)-c.last, 0):] {
 			visit(r)
@@ -22,7 +23,7 @@ func (c *chart) eachLine(visit func(*clinic.Record)) error {
 		return nil
 	}
 	skip := c.Records - c.last
-	return c.stream.Each(func(r *clinic.Record) {
+	return c.stream.Each(func(r *record.Record) {
 		if skip--; skip < 0 {
 			quoteDeepBody(r)
 			visit(r)
@@ -44,7 +45,7 @@ func (c *chart) send(w http.ResponseWriter) error {
 	out := bufio.NewWriterSize(w, sendAt)
 	_, gone := out.Write(append(head[:len(head)-len("}")], `,"timeline":[`...)) // it fails only if the caller has gone
 	var line []byte
-	err = c.eachLine(func(r *clinic.Record) {
+	err = c.eachLine(func(r *record.Record) {
 		if gone == nil {
 			line = appendLine(line, r, c.names.Author(r.ID))
 			_, gone = out.Write(line)
@@ -60,14 +61,14 @@ func (c *chart) send(w http.ResponseWriter) error {
 }
 
 // appendLine adds what encoding/json would make of a record that is stamped and described, with its kind as it was written.
-func appendLine(b []byte, r *clinic.Record, author string) []byte {
+func appendLine(b []byte, r *record.Record, author string) []byte {
 	b = jsontext.AppendID(append(b, `{"id":`...), r.ID)
 	b = jsontext.AppendPosition(append(b, `,"position":`...), r.Position)
 	b = jsontext.AppendString(append(b, `,"kind":`...), r.WrittenKind())
 	b = jsontext.AppendEntities(append(b, `,"entities":`...), r.Entities)
 	b = strconv.AppendInt(append(b, `,"time":`...), r.Time, 10)
 	b = jsontext.AppendString(append(b, `,"author":`...), author)
-	b = jsontext.AppendString(append(b, `,"text":`...), r.Describe())
+	b = jsontext.AppendString(append(b, `,"text":`...), clinic.Describe(r))
 	if r.Struck {
 		b = append(b, `,"struck":true`...)
 	}

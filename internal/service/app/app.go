@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
@@ -182,8 +183,8 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	switch {
 	case a.board.follows(entity, a.chartCache):
 		a.board.touch(entity, e, a.routine(e))
-	case clinic.TypeOf(entity) != clinic.PatientType:
-	case e == nil || clinic.Amends(e.Kind) || clinic.KindOf(e.Kind) == clinic.KindRegister || clinic.KindOf(e.Kind) == clinic.KindMerge:
+	case record.TypeOf(entity) != record.PatientType:
+	case e == nil || clinic.Amends(e.Kind) || record.KindOf(e.Kind) == record.KindRegister || record.KindOf(e.Kind) == record.KindMerge:
 		a.board.stale[entity] = true // for the names on its card, and the units that it was given
 	}
 }
@@ -249,9 +250,9 @@ func (a *App) bootOrder() func(boot uint64) int {
 
 func now() int64 { return time.Now().UnixMilli() }
 
-func patient(key string) event.Entity { return event.Entity{Type: clinic.PatientType, Key: key} }
+func patient(key string) event.Entity { return event.Entity{Type: record.PatientType, Key: key} }
 
-func unit(key string) event.Entity { return event.Entity{Type: clinic.UnitType, Key: key} }
+func unit(key string) event.Entity { return event.Entity{Type: record.UnitType, Key: key} }
 
 // wards are those that have a phone.
 func (a *App) wards() (wards []string) {

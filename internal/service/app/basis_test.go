@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -29,7 +29,7 @@ func TestAWriteWithNoServerSettlesWhatItsChartShowed(t *testing.T) {
 		entries, _ := others.Read(entity)
 		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: entity, Recent: 1}, Entries: entries}}})
 	}
-	alerts := func() []clinic.Alert {
+	alerts := func() []record.Alert {
 		return append(ask[Chart](a, "chart", `{"key":"P"}`).Alerts, ask[UnitChart](a, "unit", fmt.Sprintf(`{"key":%q}`, unitKey)).Alerts...)
 	}
 	if got := alerts(); len(got) != 4 {

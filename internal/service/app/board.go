@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/service/app/chartcache"
@@ -34,7 +35,7 @@ type board struct {
 type line struct {
 	Patient *clinic.Summary
 	Unit    *clinic.Unit
-	Alerts  []clinic.Alert
+	Alerts  []record.Alert
 }
 
 func loadBoard(st store.Store) *board {
@@ -82,14 +83,14 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 		b.stale[entity] = true
 		return
 	}
-	kind := clinic.KindOf(e.Kind)
-	firstOfTerm := kind == clinic.KindVitals && b.observed[entity] != e.Position.Term // two servers' may be in no known order
+	kind := record.KindOf(e.Kind)
+	firstOfTerm := kind == record.KindVitals && b.observed[entity] != e.Position.Term // two servers' may be in no known order
 	if firstOfTerm {
 		b.observed[entity] = e.Position.Term
 	}
 	switch {
-	case clinic.Observation(kind) && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
-	case clinic.Observation(kind) || kind == clinic.KindDose || kind == clinic.KindOrder || kind == clinic.KindSurgery:
+	case record.Observation(kind) && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
+	case record.Observation(kind) || kind == record.KindDose || kind == record.KindOrder || kind == record.KindSurgery:
 		if _, waiting := b.later[entity]; !waiting {
 			b.later[entity] = (time.Since(b.loaded) + min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
 		}
@@ -102,7 +103,7 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 // be another wristband's, or follow a death.
 func (l line) restsOnObservations() bool {
 	return l.Patient.Missing > 0 || len(l.Patient.Chains) > 1 || l.Patient.Discharged != "" ||
-		slices.ContainsFunc(l.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertOrder })
+		slices.ContainsFunc(l.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertOrder })
 }
 
 // ripen makes stale the lines that have waited long enough.
@@ -142,8 +143,8 @@ func (l line) patientChains() []event.Entity {
 // refold folds a chart again, with all that is read with it. It cannot fail, since reading the chart cache cannot.
 func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *chartcache.Cache) {
 	delete(b.stale, entity)
-	switch clinic.TypeOf(entity) {
-	case clinic.UnitType:
+	switch record.TypeOf(entity) {
+	case record.UnitType:
 		units, _ := site.Donation(entity.Key)
 		for _, u := range units {
 			b.tie(entity, u.Chains)
@@ -155,7 +156,7 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 				}
 			}
 		}
-	case clinic.PatientType:
+	case record.PatientType:
 		followed := b.follows(entity, files)
 		family, _ := site.Family(entity.Key)
 		for _, s := range family {
@@ -190,10 +191,10 @@ func (b *board) chainsOf(entity event.Entity) []event.Entity {
 func (b *board) recheckUnits(site clinic.Site, chains []event.Entity, files *chartcache.Cache) {
 	for _, chain := range chains {
 		for _, e := range files.History(chain) {
-			if clinic.KindOf(e.Kind) != clinic.KindTransfusion {
+			if record.KindOf(e.Kind) != record.KindTransfusion {
 				continue
 			}
-			for _, given := range unitsGiven([]*clinic.Record{clinic.NewRecord(&e)}) {
+			for _, given := range unitsGiven([]*record.Record{record.NewRecord(&e)}) {
 				units, _ := site.Donation(given.Key)
 				for _, u := range units {
 					b.putUnit(u)
@@ -248,22 +249,22 @@ func concerns(s clinic.Summary, ward string) bool {
 	if ward == "" || s.InWard(ward) {
 		return s.InCare() || len(s.Alerts) > 0
 	}
-	return slices.ContainsFunc(s.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace })
+	return slices.ContainsFunc(s.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertPlace })
 }
 
-func openAlerts(alerts []clinic.Alert) []clinic.Alert {
-	return slices.DeleteFunc(alerts, func(a clinic.Alert) bool { return a.Acknowledged })
+func openAlerts(alerts []record.Alert) []record.Alert {
+	return slices.DeleteFunc(alerts, func(a record.Alert) bool { return a.Acknowledged })
 }
 
-func ofSharedUnit(a clinic.Alert) bool { return a.Kind == clinic.AlertUnit }
+func ofSharedUnit(a record.Alert) bool { return a.Kind == record.AlertUnit }
 
 // sharedUnits gives the alerts of units that went to several patients, by the band of each of those.
-func (b *board) sharedUnits() map[string][]clinic.Alert {
-	alerts := map[string][]clinic.Alert{}
+func (b *board) sharedUnits() map[string][]record.Alert {
+	alerts := map[string][]record.Alert{}
 	for _, l := range b.Lines {
 		if i := slices.IndexFunc(l.Alerts, ofSharedUnit); i >= 0 && l.Unit != nil {
 			for _, key := range l.Unit.Patients {
-				alerts[clinic.KeyOf(key)] = append(alerts[clinic.KeyOf(key)], l.Alerts[i])
+				alerts[record.KeyOf(key)] = append(alerts[record.KeyOf(key)], l.Alerts[i])
 			}
 		}
 	}
@@ -279,12 +280,12 @@ func (a *App) wardBoard() []clinic.Summary {
 			continue
 		}
 		s := *l.Patient
-		var ofUnits []clinic.Alert
+		var ofUnits []record.Alert
 		for _, key := range s.Keys {
-			ofUnits = append(ofUnits, shared[clinic.KeyOf(key)]...)
+			ofUnits = append(ofUnits, shared[record.KeyOf(key)]...)
 		}
-		slices.SortFunc(ofUnits, func(a, b clinic.Alert) int { return cmp.Compare(a.ID, b.ID) })
-		s.Alerts = append(slices.Clip(s.Alerts), slices.CompactFunc(ofUnits, func(a, b clinic.Alert) bool { return a.ID == b.ID })...)
+		slices.SortFunc(ofUnits, func(a, b record.Alert) int { return cmp.Compare(a.ID, b.ID) })
+		s.Alerts = append(slices.Clip(s.Alerts), slices.CompactFunc(ofUnits, func(a, b record.Alert) bool { return a.ID == b.ID })...)
 		all = append(all, s)
 	}
 	return clinic.Board(all, a.host.Status().Self.Ward)
@@ -300,7 +301,7 @@ func (a *App) rows() []Row {
 	rows := []Row{}
 	for _, s := range a.wardBoard() {
 		row := Row{Summary: s, OpenAlerts: len(s.Alerts)}
-		row.Alerts = []clinic.Alert{}
+		row.Alerts = []record.Alert{}
 		rows = append(rows, row)
 	}
 	return rows

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 )
 
 // Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
@@ -73,7 +73,7 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 	case "reportItems":
 		return call(argument, a.reportItems)
 	case "readNumber":
-		return call(argument, clinic.ParseNumber)
+		return call(argument, words.ParseNumber)
 	case "readTime":
 		return call(argument, a.readTime)
 	case "lookAt":

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -91,7 +92,7 @@ func (a *App) handover() []Chart {
 }
 
 // page judges a whole timeline, and then cuts it to its last lines.
-func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines int) Page {
+func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines int) Page {
 	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline)
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
@@ -110,7 +111,7 @@ func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines in
 	return page
 }
 
-func (p Page) noteTime(r *clinic.Record) {
+func (p Page) noteTime(r *record.Record) {
 	if at := r.At(); at != r.Time {
 		p.At[r.ID] = at
 	}

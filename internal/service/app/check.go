@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -110,7 +111,7 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []string) {
 }
 
 func isMissingAllergy(e event.Entry) bool {
-	return e.Body == nil && clinic.KindOf(e.Kind) == clinic.KindAllergy
+	return e.Body == nil && record.KindOf(e.Kind) == record.KindAllergy
 }
 
 // doubtsOfUnit says so if the phone cannot tell whether a unit has been used.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
@@ -169,7 +170,7 @@ func (a offline) differences(want view, strict bool, charts ...string) (found []
 	return found
 }
 
-func ids(records []*clinic.Record) (all string) {
+func ids(records []*record.Record) (all string) {
 	for _, r := range records {
 		all += " " + r.ID.String()
 	}

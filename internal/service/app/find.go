@@ -3,7 +3,7 @@ package app
 import (
 	"cmp"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/service/app/chartcache"
 )
 
@@ -34,7 +34,7 @@ func (a *App) find(text string) Found {
 	for _, card := range cards[:len(cards)-found.More] {
 		found.Matches = append(found.Matches, matchOf(card))
 	}
-	found.Exact = len(cards) > 0 && clinic.KeyOf(cards[0].Entity.Key) == clinic.KeyOf(text)
+	found.Exact = len(cards) > 0 && record.KeyOf(cards[0].Entity.Key) == record.KeyOf(text)
 	found.Units, _ = a.donation(text) // most text is no donation number
 	return found
 }

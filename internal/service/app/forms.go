@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -26,11 +26,11 @@ func (c *check) draft(d Draft) ([]string, error) {
 		return nil, err
 	}
 	warnings, err := c.site().Warnings(w, d.Now)
-	if kind := clinic.KindOf(w.Kind); kind == clinic.KindDose || kind == clinic.KindOrder {
+	if kind := record.KindOf(w.Kind); kind == record.KindDose || kind == record.KindOrder {
 		who, _ := c.site().Summary(w.Entities[0].Key) // reading the chart cache cannot fail
 		warnings = slices.Concat(warnings, c.doubtsOfPatient(who), c.doubtsOfUnread())
 	}
-	if engine := c.host.Status(); clinic.KindOf(w.Kind) == clinic.KindDose && engine.Enrolled && !serving(engine) {
+	if engine := c.host.Status(); record.KindOf(w.Kind) == record.KindDose && engine.Enrolled && !serving(engine) {
 		warnings = append(warnings, colleaguesUnheard)
 	}
 	return append([]string{}, warnings...), err
@@ -50,7 +50,7 @@ func momentsOf(typed string, zone *time.Location) (moments []int64, err error) {
 	if face.Year() < firstYear {
 		return nil, fmt.Errorf("the year is given as %d; write all four of its digits", face.Year())
 	}
-	if moments = clinic.MomentsOf(face, zone); len(moments) == 0 {
+	if moments = record.MomentsOf(face, zone); len(moments) == 0 {
 		return nil, fmt.Errorf("the clocks went forward past %s that day, so give the time that they showed", face.Format("15:04"))
 	}
 	return moments, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -15,7 +16,7 @@ const bandsUnchecked = "This phone has not checked whether this unit's wristband
 
 // A Notice is one thing in the inbox: an alert, or a write of this phone's that the server refused.
 type Notice struct {
-	Alert   *clinic.Alert `json:"alert,omitempty"`
+	Alert   *record.Alert `json:"alert,omitempty"`
 	Refused event.ID      `json:"refused,omitzero"`
 	About   string        `json:"about"`
 	Entity  event.Entity  `json:"entity"`
@@ -28,14 +29,14 @@ func (a *App) inbox() []Notice {
 	notices := a.refusals()
 	for entity, l := range a.board.Lines {
 		for _, alert := range l.Alerts {
-			if alert.Kind == clinic.AlertUnit && slices.ContainsFunc(l.patientChains(), a.files().Behind) {
+			if alert.Kind == record.AlertUnit && slices.ContainsFunc(l.patientChains(), a.files().Behind) {
 				alert.Text += " " + bandsUnchecked
 			}
 			notices = append(notices, Notice{Alert: &alert, About: a.about(entity), Entity: alert.Entity, Text: alert.Text, Time: alert.Time})
 		}
 	}
 	late := func(n Notice) int {
-		if n.Alert != nil && n.Alert.Kind == clinic.AlertLate {
+		if n.Alert != nil && n.Alert.Kind == record.AlertLate {
 			return 1
 		}
 		return 0
@@ -50,7 +51,7 @@ func (a *App) refusals() []Notice {
 	notices := []Notice{}
 	for _, w := range a.outbox() {
 		if w.State == event.Refused && !w.Dismissed {
-			what := clinic.NewRecord(&event.Entry{Event: w.Event}).Describe()
+			what := clinic.Describe(record.NewRecord(&event.Entry{Event: w.Event}))
 			entity := w.Event.Entities[0]
 			text := "The server did not accept this, so it is only on this phone. " + what + ". Reason: " + w.Reason +
 				". Record it again if it is needed: once acknowledged, it is erased when this phone retires."
@@ -68,7 +69,7 @@ func (a *App) dismiss(id event.ID) any {
 }
 
 func (a *App) about(entity event.Entity) string {
-	if entity.Type == clinic.UnitType {
+	if entity.Type == record.UnitType {
 		return "Blood unit"
 	}
 	card := a.files().Card(entity)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -88,15 +89,15 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 }
 
 // lacks gives a chart's sentence, and whether it says that nothing that care needs is missing.
-func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentence string, complete bool) {
+func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentence string, complete bool) {
 	engine := a.host.Status()
-	doubt := clinic.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine)}
+	doubt := record.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine)}
 	var brief, unchecked, past bool
 	leftOut := 0
 	for _, entity := range entities {
 		standing, named := a.judge(entity, engine)
 		if a.partial(entity, named) || !named && !begun(timeline) {
-			if clinic.TypeOf(entity) == clinic.UnitType {
+			if record.TypeOf(entity) == record.UnitType {
 				return "This phone has only part of this chart.", false
 			}
 			return partOfChart, false
@@ -114,7 +115,7 @@ func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentenc
 	}
 	unchecked = unchecked || a.bloodIsBehind(entities, timeline) || past && !doubt.Rebuilding
 	sentence = a.site().Lacks(timeline, doubt)
-	complete = sentence == clinic.Site{}.Lacks(nil, clinic.Doubt{})
+	complete = sentence == clinic.Site{}.Lacks(nil, record.Doubt{})
 	switch {
 	case unchecked && !doubt.Offline:
 		return "This phone is checking this chart with the server. It may lack anything recent.", false
@@ -139,11 +140,11 @@ const (
 
 // mayHavePast reports whether a patient may have been here before, without this phone's knowing.
 func (a *App) mayHavePast(entity event.Entity, engine phone.Status) bool {
-	return engine.Enrolled && clinic.TypeOf(entity) == clinic.PatientType && a.files().MayHavePast(entity)
+	return engine.Enrolled && record.TypeOf(entity) == record.PatientType && a.files().MayHavePast(entity)
 }
 
 // bloodIsBehind reports whether the phone is behind on a unit that could give a chart an alert.
-func (a *App) bloodIsBehind(entities []event.Entity, timeline []*clinic.Record) bool {
+func (a *App) bloodIsBehind(entities []event.Entity, timeline []*record.Record) bool {
 	list, _ := a.files().List()
 	_, inUse := list.Find(entities[0]) // if so, the list also names each unit that gives it an alert
 	return slices.ContainsFunc(unitsGiven(timeline), func(given event.Entity) bool {
@@ -152,9 +153,9 @@ func (a *App) bloodIsBehind(entities []event.Entity, timeline []*clinic.Record) 
 	})
 }
 
-func unitsGiven(timeline []*clinic.Record) (units []event.Entity) {
+func unitsGiven(timeline []*record.Record) (units []event.Entity) {
 	for _, r := range timeline {
-		if r.Kind != clinic.KindTransfusion {
+		if r.Kind != record.KindTransfusion {
 			continue
 		}
 		for _, key := range r.Units() {
@@ -207,8 +208,8 @@ func (a *App) boardLacks(engine phone.Status) string {
 }
 
 // begun reports whether a timeline has the record that a chart starts with.
-func begun(timeline []*clinic.Record) bool {
-	return slices.ContainsFunc(timeline, func(r *clinic.Record) bool {
-		return r.Kind == clinic.KindRegister || r.Kind == clinic.KindBloodReceive
+func begun(timeline []*record.Record) bool {
+	return slices.ContainsFunc(timeline, func(r *record.Record) bool {
+		return r.Kind == record.KindRegister || r.Kind == record.KindBloodReceive
 	})
 }

@@ -3,7 +3,7 @@ package app
 import (
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
 )
@@ -49,7 +49,7 @@ func (a *App) noticeLosses(engine phone.Status) {
 func (a *App) inDoubtOfLoss() (chains []event.Entity) {
 	for _, l := range a.board.Lines {
 		dueAmidGaps := a.behind.losses.since.standing == gaps && l.Patient != nil && len(l.Patient.Due) > 0
-		if dueAmidGaps || slices.ContainsFunc(l.Alerts, func(alert clinic.Alert) bool { return alert.Kind == clinic.AlertLost }) {
+		if dueAmidGaps || slices.ContainsFunc(l.Alerts, func(alert record.Alert) bool { return alert.Kind == record.AlertLost }) {
 			chains = append(chains, l.chains()...)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -22,9 +23,9 @@ type opened struct {
 // mostNews is how many records a form is told of at once.
 const mostNews = 3
 
-var routine = []string{clinic.KindVitals, clinic.KindNote, clinic.KindAcknowledge}
+var routine = []string{record.KindVitals, record.KindNote, record.KindAcknowledge}
 
-func opening(entities []event.Entity, timeline []*clinic.Record) opened {
+func opening(entities []event.Entity, timeline []*record.Record) opened {
 	o := opened{entities: entities, related: unitsGiven(timeline), shown: make(map[event.ID]bool, len(timeline))}
 	for _, r := range timeline {
 		o.shown[r.ID] = !r.Missing
@@ -49,7 +50,7 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 				o.untold = append(o.untold, e.Position.Span())
 			}
 		}
-	} else if clinic.TypeOf(entity) == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
+	} else if record.TypeOf(entity) == record.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
 		o.patient = nil
 		changed = true
 	}
@@ -66,7 +67,7 @@ func (a *App) news(focus event.Entity) (lines []string) {
 	self := a.host.Status().Self.Phone
 	for _, e := range a.open.news {
 		if e.ID.Phone != self {
-			lines = append(lines, clinic.NewRecord(&e).Describe()+" ("+site.Author(e.ID)+")")
+			lines = append(lines, clinic.Describe(record.NewRecord(&e))+" ("+site.Author(e.ID)+")")
 		}
 	}
 	if a.open.moreNews {

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -101,7 +101,7 @@ func (s *shift) step(outage bool) {
 		var entities []event.Entity
 		for key := range strings.FieldsSeq(keys) {
 			entities = append(entities, clinictest.Entity(key))
-			if clinictest.Entity(key).Type == clinic.UnitType && !slices.Contains(h.units, key) {
+			if clinictest.Entity(key).Type == record.UnitType && !slices.Contains(h.units, key) {
 				h.units = append(h.units, key)
 				slices.Sort(h.units)
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 )
@@ -100,7 +101,7 @@ func TestAnAppListsRecordsAsTheServerDoesInAnyOrderOfStamps(t *testing.T) {
 			}
 			a.use(time.Minute, onScreen)
 			got, want := must(a.site().Patient("P-1")), must(s.truth().Patient("P-1"))
-			if !slices.EqualFunc(got.Timeline, want.Timeline, func(a, b *clinic.Record) bool { return a.ID == b.ID }) {
+			if !slices.EqualFunc(got.Timeline, want.Timeline, func(a, b *record.Record) bool { return a.ID == b.ID }) {
 				t.Errorf("seed %d: the app has\n%s\nand the server\n%s", seed, asJSON(got.Timeline), asJSON(want.Timeline))
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -42,7 +43,7 @@ type Course struct {
 func (a *App) paper(key string) Paper {
 	paper := Paper{Chart: a.chart(Query{Key: key})}
 	patient, site := a.open.patient, a.site()
-	dated := func(records ...*clinic.Record) []Dated {
+	dated := func(records ...*record.Record) []Dated {
 		lines := []Dated{}
 		for _, r := range site.Describe(records) {
 			lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
@@ -57,14 +58,14 @@ func (a *App) paper(key string) Paper {
 	}
 	paper.Operations = dated(inOrderOfCare(patient.Surgeries)...)
 	paper.Blood = dated(inOrderOfCare(patient.Transfusions)...)
-	notes := inOrderOfCare(standing(patient.Timeline, clinic.KindNote))
+	notes := inOrderOfCare(standing(patient.Timeline, record.KindNote))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = dated(notes[paper.EarlierNotes:]...)
 	paper.Courses = []Course{}
 	for _, given := range patient.Courses {
 		last := given.Doses[len(given.Doses)-1]
 		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
-		if last.Drug() == "" && given.Drug != "" {
+		if clinic.DrugOf(last) == "" && given.Drug != "" {
 			course.Last.Text += " (" + given.Drug + ")"
 		}
 		paper.Courses = append(paper.Courses, course)
@@ -88,10 +89,10 @@ func latestStay(site clinic.Site, key string) (clinic.Stay, bool) {
 }
 
 // standing gives the records of a kind that are here and have not been struck.
-func standing(timeline []*clinic.Record, kind string) []*clinic.Record {
-	return slices.DeleteFunc(slices.Clone(timeline), func(r *clinic.Record) bool { return r.Kind != kind || r.Struck || r.Missing })
+func standing(timeline []*record.Record, kind string) []*record.Record {
+	return slices.DeleteFunc(slices.Clone(timeline), func(r *record.Record) bool { return r.Kind != kind || r.Struck || r.Missing })
 }
 
-func inOrderOfCare(records []*clinic.Record) []*clinic.Record {
-	return slices.SortedStableFunc(slices.Values(records), func(a, b *clinic.Record) int { return cmp.Compare(a.At(), b.At()) })
+func inOrderOfCare(records []*record.Record) []*record.Record {
+	return slices.SortedStableFunc(slices.Values(records), func(a, b *record.Record) int { return cmp.Compare(a.At(), b.At()) })
 }

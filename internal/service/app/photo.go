@@ -3,7 +3,7 @@ package app
 import (
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
 )
@@ -23,7 +23,7 @@ type Photo struct {
 }
 
 // photos gives those of a timeline that stand, newest first.
-func photos(timeline []*clinic.Record) []Photo {
+func photos(timeline []*record.Record) []Photo {
 	all := []Photo{}
 	for _, r := range slices.Backward(inOrderOfCare(standing(timeline, kindPhoto))) {
 		if key := r.Field("picture"); key != "" && len(key) <= event.MaxName {
@@ -34,7 +34,7 @@ func photos(timeline []*clinic.Record) []Photo {
 }
 
 // notePictures gives a photo whose record is safe the state of its picture, which may wait long for room.
-func (p Page) notePictures(timeline []*clinic.Record, outbox []phone.Pending) {
+func (p Page) notePictures(timeline []*record.Record, outbox []phone.Pending) {
 	for _, r := range timeline {
 		if r.Kind != kindPhoto || p.States[r.ID] != event.Safe {
 			continue
@@ -64,7 +64,7 @@ func (a *App) picture(q PictureQuery) Image {
 	entity := event.Entity{Type: pictureType, Key: q.Key}
 	a.files().Follow(entity, now())
 	for _, e := range append(a.files().History(entity), a.unsent(entity)...) {
-		if jpeg := clinic.NewRecord(&e).Field("jpeg"); jpeg != "" {
+		if jpeg := record.NewRecord(&e).Field("jpeg"); jpeg != "" {
 			return Image{JPEG: jpeg}
 		}
 	}

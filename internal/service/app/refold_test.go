@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
@@ -59,7 +59,7 @@ func TestVitalSignsThatRaiseAnAlertReachTheInbox(t *testing.T) {
 		a.use(listHolds, onScreen)
 		s.open(Config{Store: away.records, Cache: away.cache})
 		a.use(listHolds, onScreen)
-		if !a.hasAlert(clinic.AlertUnsorted) {
+		if !a.hasAlert(record.AlertUnsorted) {
 			t.Error("vital signs that were written without knowing of a split raise nothing")
 		}
 	})
@@ -76,7 +76,7 @@ func TestAPulseAfterADeathReachesAnInboxThatHasThePatientAlready(t *testing.T) {
 		a.use(listHolds, onScreen)
 		s.write(patient("P-1"), "vitals", `{"pulse":80}`)
 		a.use(listHolds, onScreen)
-		if !a.hasAlert(clinic.AlertMismatch) || !a.hasAlert(clinic.AlertDeath) {
+		if !a.hasAlert(record.AlertMismatch) || !a.hasAlert(record.AlertDeath) {
 			t.Errorf("the inbox is %s", asJSON(ask[[]Notice](a, "inbox", "null")))
 		}
 	})
@@ -107,10 +107,10 @@ func oneUnitOnTwoWristbands(write func(keys, kind, body string) event.ID) (merge
 func TestAUnitsAlertFollowsTheMergeOfItsPatientsAndItsUndoing(t *testing.T) {
 	a := newOffline(t)
 	merge := oneUnitOnTwoWristbands(a.writeDrawn)
-	if a.hasAlert(clinic.AlertUnit) {
+	if a.hasAlert(record.AlertUnit) {
 		t.Error("a merged patient is taken for two")
 	}
-	if a.writeDrawn("P-1 P-2", "correction", fmt.Sprintf(`{"target":"%s"}`, merge)); !a.hasAlert(clinic.AlertUnit) {
+	if a.writeDrawn("P-1 P-2", "correction", fmt.Sprintf(`{"target":"%s"}`, merge)); !a.hasAlert(record.AlertUnit) {
 		t.Error("the unit went to two patients, and nothing says so")
 	}
 }
@@ -144,7 +144,7 @@ func TestAMergeInAnotherWardEndsAUnitsAlert(t *testing.T) {
 				s.write(patient(key), "transfusion", `{}`, unit(redCells))
 			}
 			if away != "throughout" {
-				if a.use(listHolds, onScreen); !a.hasAlert(clinic.AlertUnit) {
+				if a.use(listHolds, onScreen); !a.hasAlert(record.AlertUnit) {
 					t.Fatal("the unit went to two wristbands, and nothing says so")
 				}
 			}
@@ -159,7 +159,7 @@ func TestAMergeInAnotherWardEndsAUnitsAlert(t *testing.T) {
 				})
 				a = s.open(Config{Store: a.records, Cache: a.cache})
 			}
-			if a.use(2*listHolds, onScreen); a.hasAlert(clinic.AlertUnit) {
+			if a.use(2*listHolds, onScreen); a.hasAlert(record.AlertUnit) {
 				t.Errorf("away %s: the inbox keeps the alert", away)
 			}
 			if away == "for a day afterwards" {
@@ -177,7 +177,7 @@ func TestAMergeInAnotherWardEndsAUnitsAlert(t *testing.T) {
 				}
 				a.use(time.Second, onScreen)
 			}
-			if !chart.Complete || a.hasAlert(clinic.AlertUnit) {
+			if !chart.Complete || a.hasAlert(record.AlertUnit) {
 				t.Errorf("away %s: in the end it says %q, with %v", away, chart.Lacks, chart.Alerts)
 			}
 		})

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 )
@@ -53,7 +53,7 @@ func TestADoseThatWasNeverShownIsNotClaimedAsSeen(t *testing.T) {
 			a.use(5*time.Second, onScreen)
 
 			alerts := must(s.truth().Summary("P")).Alerts
-			if slices.ContainsFunc(alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertDose }) != c.alert {
+			if slices.ContainsFunc(alerts, func(a record.Alert) bool { return a.Kind == record.AlertDose }) != c.alert {
 				t.Errorf("when %s, the alerts are %+v", name, alerts)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/codec"
@@ -63,7 +64,7 @@ func newTestSite(t *testing.T, pageSize int) *testSite {
 	identity := must(trust.NewServer(root, "test", 0, rand.Reader))
 	s := &testSite{t: t, root: root, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}}
 	s.cfg = server.Config{
-		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: clinic.EssentialKinds,
+		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: record.EssentialKinds,
 		Care: clinic.Care{},
 	}
 	s.start()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -109,7 +110,7 @@ func TestAWriteOnASummaryClaimsNothingThatWasLeftOut(t *testing.T) {
 			outbox := a.outbox()
 			seen := outbox[len(outbox)-1].Event.Seen
 			for _, r := range whole.Timeline {
-				if slices.ContainsFunc(shown, func(s *clinic.Record) bool { return s.ID == r.ID }) || !slices.Contains(r.Entities, patient(key)) {
+				if slices.ContainsFunc(shown, func(s *record.Record) bool { return s.ID == r.ID }) || !slices.Contains(r.Entities, patient(key)) {
 					continue
 				}
 				leftOut++

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestASecondBagOfADonationIsInDoubtOnlyIfItsReceiverCouldNotBeAsked(t *testing.T) {
@@ -27,7 +27,7 @@ func TestASecondBagOfADonationIsInDoubtOnlyIfItsReceiverCouldNotBeAsked(t *testi
 			a.writeDrawn("G123498654321-E0336V00", "blood_receive", receipt)
 			a.Close()
 			a = s.open(Config{Store: a.records, Cache: a.cache})
-			if a.use(listHolds, onScreen); a.hasAlert(clinic.AlertLabel) == knew {
+			if a.use(listHolds, onScreen); a.hasAlert(record.AlertLabel) == knew {
 				t.Errorf("it had the first: %v; the inbox is %s", knew, asJSON(ask[[]Notice](a, "inbox", "null")))
 			}
 		})

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,7 +14,7 @@ func (a *App) unsentCharts() map[event.Entity]bool {
 	charts := map[event.Entity]bool{}
 	for _, w := range a.outbox() {
 		for _, entity := range w.Event.Entities {
-			if !clinic.Folded(entity) {
+			if !record.Folded(entity) {
 				continue
 			}
 			charts[entity] = true

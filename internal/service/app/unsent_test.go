@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -93,7 +93,7 @@ func TestPhotosLeaveRoomForAChartWithUnsentWrites(t *testing.T) {
 			ask[event.ID](a, "write", fmt.Sprintf(`{"type":"picture","key":"%d","kind":"picture","body":{"jpeg":"%x"}}`, n, noise))
 			a.settle()
 		}
-		if chart := a.chartOf("P-8"); !slices.Contains(kindsOf(chart), clinic.KindAllergy) {
+		if chart := a.chartOf("P-8"); !slices.Contains(kindsOf(chart), record.KindAllergy) {
 			t.Errorf("the chart has %q", kindsOf(chart))
 		}
 		if image := ask[Image](a, "picture", `{"key":"0"}`); image.JPEG == "" || strings.Contains(image.Lacks, "not on this phone") {

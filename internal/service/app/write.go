@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/event"
@@ -50,7 +50,7 @@ func (a *App) basis(w event.Write) event.Basis {
 	basis, _ := site.Basis(w) // reading the chart cache cannot fail
 	shown := a.files().Shown(w.Entities[0]).Minus(untold)
 	others := slices.Concat(w.Entities[1:], basis.Charts)
-	if clinic.KindOf(w.Kind) == clinic.KindSplit { // only the chart that it divides is weighed against it, and a new wristband has shown nothing
+	if record.KindOf(w.Kind) == record.KindSplit { // only the chart that it divides is weighed against it, and a new wristband has shown nothing
 		others = basis.Charts
 	}
 	for _, entity := range others {

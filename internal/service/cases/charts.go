@@ -2,6 +2,7 @@ package cases
 
 import (
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,7 +15,7 @@ func bandOf(entity event.Entity) string {
 // chartsOf folds the charts that must be read with an entity's, and gives their chains. A donation is one chart, with
 // only the records that are on no patient's.
 func chartsOf(site clinic.Site, entity event.Entity) ([]clinic.Case, []event.Entity, error) {
-	if clinic.TypeOf(entity) == clinic.PatientType {
+	if record.TypeOf(entity) == record.PatientType {
 		return site.Cases(entity.Key)
 	}
 	units, err := site.Donation(entity.Key)
@@ -22,7 +23,7 @@ func chartsOf(site clinic.Site, entity event.Entity) ([]clinic.Case, []event.Ent
 	listed := map[event.ID]bool{} // a bag is given under each of its labels
 	for _, unit := range units {
 		for _, r := range unit.Timeline {
-			if !listed[r.ID] && r.Key(clinic.PatientType) == "" {
+			if !listed[r.ID] && r.Key(record.PatientType) == "" {
 				listed[r.ID] = true
 				donation.Timeline = append(donation.Timeline, r)
 			}

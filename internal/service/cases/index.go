@@ -20,6 +20,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -232,7 +233,7 @@ func (x *Index) noteChanges(b basis, versions server.Versions) {
 	x.basis = b
 	x.versions = versions
 	for entity := range changed {
-		if !clinic.Folded(entity) {
+		if !record.Folded(entity) {
 			continue
 		}
 		x.kin.Add(entity)
@@ -290,7 +291,7 @@ func foldFamily(site clinic.Site, read event.ChartReader, entity event.Entity) (
 	}
 	f := &family{chains: chains, first: math.MaxInt64, last: math.MinInt64}
 	for _, c := range people {
-		if clinic.TypeOf(entity) == clinic.PatientType {
+		if record.TypeOf(entity) == record.PatientType {
 			f.patients = append(f.patients, daily.Digest(c, allowance.Cut()))
 		}
 		for _, r := range c.Timeline {
@@ -298,7 +299,7 @@ func foldFamily(site clinic.Site, read event.ChartReader, entity event.Entity) (
 			f.last = max(f.last, r.Began())
 		}
 	}
-	if allowance.Omitted(clinic.TypeOf(entity)) > 0 { // what was left out may be of any time
+	if allowance.Omitted(record.TypeOf(entity)) > 0 { // what was left out may be of any time
 		f.first = math.MinInt64
 		f.last = math.MaxInt64
 	}

@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -81,7 +82,7 @@ func readTime(text string, zone *time.Location, end func(daily.Day) time.Time, p
 		return end(day).UnixMilli(), nil
 	}
 	if face, err := time.Parse(local, text); err == nil {
-		if moments := clinic.MomentsOf(face, zone); len(moments) > 0 {
+		if moments := record.MomentsOf(face, zone); len(moments) > 0 {
 			return pick(moments), nil
 		}
 	}
@@ -94,13 +95,13 @@ func readTime(text string, zone *time.Location, end func(daily.Day) time.Time, p
 }
 
 // matches gives the records of one chart that stand and fit.
-func (f filter) matches(site clinic.Site, timeline []*clinic.Record) (records []*clinic.Record) {
+func (f filter) matches(site clinic.Site, timeline []*record.Record) (records []*record.Record) {
 	f.drugs = map[string]bool{}
 	f.carers = map[string]bool{}
 	ordered := map[event.ID]string{}
 	for _, r := range timeline {
-		if r.Kind == clinic.KindOrder && f.Drug != "" {
-			ordered[r.ID] = r.Drug()
+		if r.Kind == record.KindOrder && f.Drug != "" {
+			ordered[r.ID] = clinic.DrugOf(r)
 		}
 	}
 	for _, r := range timeline {
@@ -112,21 +113,21 @@ func (f filter) matches(site clinic.Site, timeline []*clinic.Record) (records []
 }
 
 // fitsDrug takes a dose or a stop that names only its order to be of that order's drug.
-func (f filter) fitsDrug(r *clinic.Record, ordered map[event.ID]string) bool {
+func (f filter) fitsDrug(r *record.Record, ordered map[event.ID]string) bool {
 	if f.Drug == "" {
 		return true
 	}
-	if r.Kind != clinic.KindDose && r.Kind != clinic.KindOrder {
+	if r.Kind != record.KindDose && r.Kind != record.KindOrder {
 		return false
 	}
-	drug := r.Drug()
+	drug := clinic.DrugOf(r)
 	if drug == "" {
 		drug = cmp.Or(ordered[r.Ref("order")], ordered[r.Ref("stop")])
 	}
 	return remembered(f.drugs, drug, f.Drug, clinic.NamesDrug)
 }
 
-func (f filter) fitsCarer(site clinic.Site, r *clinic.Record) bool {
+func (f filter) fitsCarer(site clinic.Site, r *record.Record) bool {
 	fits := func(name string) bool { return remembered(f.carers, name, f.Carer, clinic.NamesPerson) }
 	return f.Carer == "" || slices.ContainsFunc([]string{site.Author(r.ID), r.Field("by"), r.Field("recorder"), r.Field("team")}, fits)
 }
@@ -141,10 +142,10 @@ func remembered(known map[string]bool, text, asked string, names func(text, aske
 }
 
 // foundOf keeps none of the chart's memory.
-func foundOf(site clinic.Site, r *clinic.Record, c clinic.Case) Found {
+func foundOf(site clinic.Site, r *record.Record, c clinic.Case) Found {
 	return Found{
-		ID: r.ID, Kind: r.Kind, At: r.Began(), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(clinic.UnitType),
-		Text: shortened(r.Describe()), By: shortened(r.Field("by")), Recorder: shortened(r.Field("recorder")), Author: site.Author(r.ID),
+		ID: r.ID, Kind: r.Kind, At: r.Began(), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(record.UnitType),
+		Text: shortened(clinic.Describe(r)), By: shortened(r.Field("by")), Recorder: shortened(r.Field("recorder")), Author: site.Author(r.ID),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
@@ -142,7 +143,7 @@ func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) 
 		adding.Lock()
 		defer adding.Unlock()
 		a.Records = append(a.Records, found...)
-		if allowance.Cut() || f.Drug == "" && allowance.Omitted(clinic.TypeOf(first)) > 0 {
+		if allowance.Cut() || f.Drug == "" && allowance.Omitted(record.TypeOf(first)) > 0 {
 			a.TooLong = append(a.TooLong, first.Key)
 		}
 		return cmp.Or(err, ctx.Err())
@@ -150,7 +151,7 @@ func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) 
 }
 
 // writtenOn gives the mark of the first of a family's chains that a record is on.
-func writtenOn(r *clinic.Record, marks map[event.Entity]bool) bool {
+func writtenOn(r *record.Record, marks map[event.Entity]bool) bool {
 	for _, entity := range r.Entities {
 		if mark, own := marks[entity]; own {
 			return mark
@@ -194,15 +195,15 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 }
 
 // recipient is the patient whose chart has a unit's record now, after any merges and splits, or nobody.
-func recipient(site clinic.Site, view View, r *clinic.Record) (clinic.Case, error) {
-	key := r.Key(clinic.PatientType)
+func recipient(site clinic.Site, view View, r *record.Record) (clinic.Case, error) {
+	key := r.Key(record.PatientType)
 	if key == "" {
 		return clinic.Case{}, nil
 	}
 	site, _ = site.Within(view.Charts, clinic.Need{})
 	people, _, err := site.Cases(key)
 	for _, c := range people {
-		if slices.ContainsFunc(c.Timeline, func(own *clinic.Record) bool { return own.ID == r.ID }) {
+		if slices.ContainsFunc(c.Timeline, func(own *record.Record) bool { return own.ID == r.ID }) {
 			return c, err
 		}
 	}

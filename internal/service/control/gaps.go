@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/bound"
@@ -92,7 +93,7 @@ func (a gapAnswer) findInCare(from, to int) ([]bool, error) {
 	var readers errgroup.Group
 	readers.SetLimit(min(runtime.GOMAXPROCS(0), mostChartReaders))
 	for i := range inCare {
-		if chart, _ := a.list.Chart(from + i); a.care != nil && clinic.TypeOf(chart.Entity) == clinic.PatientType {
+		if chart, _ := a.list.Chart(from + i); a.care != nil && record.TypeOf(chart.Entity) == record.PatientType {
 			readers.Go(func() (err error) {
 				inCare[i], err = a.care.inCare(chart.Key)
 				return err

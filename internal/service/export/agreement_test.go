@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/service/cases"
 )
 
@@ -100,9 +101,9 @@ func (d drawn) checkCSV() {
 	rows := d.table("csv", "id")
 	for key, p := range d.charts {
 		for _, r := range p.Timeline {
-			if first, _ := d.site.Summary(r.Key(clinic.PatientType)); first.Key == key || first.MergedInto == key {
+			if first, _ := d.site.Summary(r.Key(record.PatientType)); first.Key == key || first.MergedInto == key {
 				row := rows[r.ID.String()]
-				d.same("the row of "+r.Describe(), []string{row["patient"], row["struck"]}, []string{key, fmt.Sprint(r.Struck)})
+				d.same("the row of "+clinic.Describe(r), []string{row["patient"], row["struck"]}, []string{key, fmt.Sprint(r.Struck)})
 			}
 		}
 	}
@@ -130,7 +131,7 @@ func (d drawn) checkFHIR() {
 		d.same(key+"'s open orders", ids("MedicationRequest", "subject.display", key, "status", "active", "on-hold"), open)
 		var allergies []string
 		for _, r := range p.Timeline {
-			if r.Kind == clinic.KindAllergy && !r.Struck {
+			if r.Kind == record.KindAllergy && !r.Struck {
 				allergies = append(allergies, r.ID.String())
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -36,7 +37,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 	if _, err := w.Write(appendRow([]byte(byteOrderMark), columns...)); err != nil {
 		return err
 	}
-	row := func(b []byte, e *event.Entry, r *clinic.Record, chart *notes) []byte {
+	row := func(b []byte, e *event.Entry, r *record.Record, chart *notes) []byte {
 		var also []string
 		for _, entity := range e.Entities[1:] {
 			also = append(also, entity.Type+"/"+entity.Key)
@@ -49,9 +50,9 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), label,
+			inert(clinic.Describe(r)), strconv.FormatBool(r.Struck), string(e.Body), label,
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
-			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
+			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
 		)
 	}
 	encode := func(b []byte, e *event.Entry) []byte {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -13,7 +14,7 @@ import (
 func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	tag := coding(ownSystem+"standing", standing.State, standing.label())
 	sure := member{"meta", fixed(object{{"tag", list{tag}}})}
-	doubt := coding(ownSystem+"standing", clinic.AlertTooLarge, "the chart is too large to sum up, so this resource's status and subject may be wrong")
+	doubt := coding(ownSystem+"standing", record.AlertTooLarge, "the chart is too large to sum up, so this resource's status and subject may be wrong")
 	unsure := member{"meta", fixed(object{{"tag", list{tag, doubt}}})}
 	encode := func(lines []byte, meta member, resources ...object) []byte {
 		for _, resource := range resources {

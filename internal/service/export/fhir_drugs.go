@@ -4,10 +4,12 @@ import (
 	"cmp"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
-func isOrder(r *clinic.Record) bool {
-	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
+func isOrder(r *record.Record) bool {
+	return r.Kind == record.KindOrder && r.Field("stop") == "" && r.Key(record.PatientType) != ""
 }
 
 // orderStatus is a MedicationRequest's. One that is left active tells another system to give the drug.
@@ -24,7 +26,7 @@ func orderStatus(o clinic.Order) string {
 }
 
 // requestStatus keeps another system's own word for an order that the chart has only as held, or as stopped.
-func requestStatus(r *clinic.Record, chart *notes) string {
+func requestStatus(r *record.Record, chart *notes) string {
 	switch standing := cmp.Or(chart.orders[r.ID], "unknown"); standing {
 	case "on-hold":
 		return statusAmong(r, standing, "draft", "unknown")
@@ -35,12 +37,12 @@ func requestStatus(r *clinic.Record, chart *notes) string {
 	}
 }
 
-func medication(r *clinic.Record) member {
-	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(r.Drug()), "not stated"))}
+func medication(r *record.Record) member {
+	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(clinic.DrugOf(r)), "not stated"))}
 }
 
-func order(r *clinic.Record, chart *notes) object {
-	o := r.Order()
+func order(r *record.Record, chart *notes) object {
+	o := clinic.OrderOf(r)
 	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
 	if !o.Repeats() {
 		repeat = object{{"count", 1}}
@@ -54,17 +56,17 @@ func order(r *clinic.Record, chart *notes) object {
 	timing := object{{"repeat", repeat}, {"code", concept(o.UnreadEvery)}}
 	return resource("MedicationRequest", r.ID.String(), object{
 		status(r, requestStatus(r, chart)), chart.subject(r), note(r), medication(r),
-		{"intent", cmp.Or(r.Intent(), "order")},
+		{"intent", cmp.Or(clinic.IntentOf(r), "order")},
 		{"doNotPerform", when(r.Field("doNotPerform") == "true", true)},
 		{"authoredOn", instant(o.Time)},
 		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", timing}}}},
 	})
 }
 
-func dose(r *clinic.Record, chart *notes) object {
+func dose(r *record.Record, chart *notes) object {
 	standing := statusAmong(r, "completed", unfinished...)
 	reason := ""
-	if !r.Given() {
+	if !clinic.Given(r) {
 		standing = "not-done"
 		reason = r.Field("reason")
 	}
@@ -81,7 +83,7 @@ func dose(r *clinic.Record, chart *notes) object {
 }
 
 // dosage is only there for a plain amount: R4 allows none without a quantity.
-func dosage(r *clinic.Record) any {
-	value, unit, plain := clinic.Amount(r.DoseAmount())
-	return when(plain, object{{"dose", object{{"value", value}, {"unit", unit}}}, {"route", concept(r.Route())}})
+func dosage(r *record.Record) any {
+	value, unit, plain := words.Amount(clinic.DoseAmount(r))
+	return when(plain, object{{"dose", object{{"value", value}, {"unit", unit}}}, {"route", concept(clinic.RouteOf(r))}})
 }

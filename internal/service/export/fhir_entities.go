@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -27,7 +29,7 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 	}
 	for _, chain := range folded.Chains {
 		chain = clinic.Meant(chain)
-		if !clinic.Folded(chain) || m.written[chain] {
+		if !record.Folded(chain) || m.written[chain] {
 			continue
 		}
 		m.written[chain] = true
@@ -78,13 +80,13 @@ func patient(p clinic.Summary, replaces []string) object {
 		links = append(links, object{{"type", "replaces"}, {"other", reference("Patient", other)}})
 	}
 	return resource("Patient", keyID(p.Key), object{
-		{"identifier", list{object{{"system", ownSystem + clinic.PatientType}, {"value", p.Key}}}},
+		{"identifier", list{object{{"system", ownSystem + record.PatientType}, {"value", p.Key}}}},
 		{"active", p.MergedInto == ""},
 		{"name", list{
 			concept(p.Name),
 			when(p.Alias != "", object{{"use", "temp"}, {"text", p.Alias}}),
 		}},
-		{"gender", cmp.Or(clinic.SexOf(p.Sex), otherGenders[clinic.Fold(p.Sex)])},
+		{"gender", cmp.Or(clinic.SexOf(p.Sex), otherGenders[words.Fold(p.Sex)])},
 		{"birthDate", when(isDate(p.Born), p.Born)},
 		{"deceasedBoolean", when(p.Discharged == clinic.OutcomeDied, true)},
 		{"link", links},
@@ -110,7 +112,7 @@ func encounters(p clinic.Summary, stays []clinic.Stay) (all []object) {
 		}
 		then := p
 		if i < len(stays)-1 {
-			then = clinic.Summary{Key: p.Key, Discharged: stay.Discharge.Outcome()}
+			then = clinic.Summary{Key: p.Key, Discharged: clinic.OutcomeOf(stay.Discharge)}
 			then.Complaint = stay.Arrival.Field("complaint")
 		}
 		all = append(all, encounter(id, then, stayPeriod(stay, then.Discharged != "")))
@@ -154,7 +156,7 @@ func product(u *clinic.Unit, now int64) object {
 		status = "available"
 	}
 	return resource("BiologicallyDerivedProduct", keyID(u.Key), object{
-		{"identifier", list{object{{"system", ownSystem + clinic.UnitType}, {"value", u.Key}}}},
+		{"identifier", list{object{{"system", ownSystem + record.UnitType}, {"value", u.Key}}}},
 		{"productCategory", "fluid"},
 		{"productCode", concept(u.Group + " " + u.Product)},
 		{"status", status},

@@ -6,28 +6,29 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 )
 
 // eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
 // The units are the keys of the bags that it names.
-func eventResources(r *clinic.Record, chart *notes, units []string) []object {
-	switch patient := r.Key(clinic.PatientType) != ""; {
-	case patient && r.Kind == clinic.KindTriage:
+func eventResources(r *record.Record, chart *notes, units []string) []object {
+	switch patient := r.Key(record.PatientType) != ""; {
+	case patient && r.Kind == record.KindTriage:
 		return []object{triage(r, chart)}
-	case patient && r.Kind == clinic.KindVitals:
+	case patient && r.Kind == record.KindVitals:
 		return vitals(r, chart)
-	case patient && r.Kind == clinic.KindAllergy:
-		return []object{allergy(r, chart, r.ID.String(), r.Allergy())}
+	case patient && r.Kind == record.KindAllergy:
+		return []object{allergy(r, chart, r.ID.String(), clinic.AllergyOf(r))}
 	case isOrder(r):
 		return []object{order(r, chart)}
-	case patient && r.Kind == clinic.KindDose:
+	case patient && r.Kind == record.KindDose:
 		return []object{dose(r, chart)}
-	case patient && (isOperation(r) || r.Kind == clinic.KindTransfusion):
+	case patient && (isOperation(r) || r.Kind == record.KindTransfusion):
 		return []object{procedure(r, chart, bloodProducts(units))}
 	}
 	resources := []object{document(r, chart, bloodProducts(units))}
-	if r.Key(clinic.PatientType) != "" {
-		for i, listed := range r.Allergies() { // in a registration
+	if r.Key(record.PatientType) != "" {
+		for i, listed := range clinic.AllergiesOf(r) { // in a registration
 			resources = append(resources, allergy(r, chart, r.ID.String()+"."+strconv.Itoa(i+1), listed))
 		}
 	}
@@ -35,8 +36,8 @@ func eventResources(r *clinic.Record, chart *notes, units []string) []object {
 }
 
 // status gives a resource's status, unless its record is struck.
-func status(r *clinic.Record, standing string) member {
-	withdraws := []string{clinic.KindOrder, clinic.KindDose, clinic.KindSurgery, clinic.KindTransfusion}
+func status(r *record.Record, standing string) member {
+	withdraws := []string{record.KindOrder, record.KindDose, record.KindSurgery, record.KindTransfusion}
 	if r.Struck || slices.Contains(withdraws, r.Kind) && r.EnteredInError() {
 		return member{"status", "entered-in-error"}
 	}
@@ -47,7 +48,7 @@ func status(r *clinic.Record, standing string) member {
 var unfinished = []string{"in-progress", "on-hold", "stopped", "unknown"}
 
 // statusAmong gives the status that a record came with, if it is one of some, and otherwise the usual one.
-func statusAmong(r *clinic.Record, usual string, some ...string) string {
+func statusAmong(r *record.Record, usual string, some ...string) string {
 	if written := r.Field("status"); slices.Contains(some, written) {
 		return written
 	}
@@ -55,15 +56,15 @@ func statusAmong(r *clinic.Record, usual string, some ...string) string {
 }
 
 // subject is the patient whose chart has the record now. Few systems follow a Patient's links to find an allergy.
-func (n *notes) subject(r *clinic.Record) member {
-	return member{"subject", reference("Patient", n.KeyFor(clinic.PatientType, r.Key(clinic.PatientType)))}
+func (n *notes) subject(r *record.Record) member {
+	return member{"subject", reference("Patient", n.KeyFor(record.PatientType, r.Key(record.PatientType)))}
 }
 
 // note carries the chart's own line, which has the fields that the resource has no place for.
-func note(r *clinic.Record) member { return member{"note", list{concept(r.Describe())}} }
+func note(r *record.Record) member { return member{"note", list{concept(clinic.Describe(r))}} }
 
-func triage(r *clinic.Record, chart *notes) object {
-	t := r.Triage()
+func triage(r *record.Record, chart *notes) object {
+	t := clinic.TriageOf(r)
 	return resource("Observation", r.ID.String(), object{
 		status(r, "final"), chart.subject(r), note(r),
 		{"code", concept("Triage category")},
@@ -73,7 +74,7 @@ func triage(r *clinic.Record, chart *notes) object {
 	})
 }
 
-func allergy(r *clinic.Record, chart *notes, id string, a clinic.Allergy) object {
+func allergy(r *record.Record, chart *notes, id string, a clinic.Allergy) object {
 	clinical, verification := allergyStatus(r)
 	return resource("AllergyIntolerance", id, object{
 		{"patient", chart.subject(r).value},
@@ -88,8 +89,8 @@ func allergy(r *clinic.Record, chart *notes, id string, a clinic.Allergy) object
 
 // allergyStatus keeps the statuses that an allergy came with, as far as R4 allows them. It is active where the chart
 // warns of it, and its note has any status that was not understood.
-func allergyStatus(r *clinic.Record) (clinical, verification string) {
-	clinical, verification = r.AllergyStatus()
+func allergyStatus(r *record.Record) (clinical, verification string) {
+	clinical, verification = clinic.AllergyStatus(r)
 	if r.Struck || verification == "entered-in-error" {
 		return "", "entered-in-error"
 	}
@@ -97,7 +98,7 @@ func allergyStatus(r *clinic.Record) (clinical, verification string) {
 		verification = ""
 	}
 	switch {
-	case len(r.Allergies()) > 0:
+	case len(clinic.AllergiesOf(r)) > 0:
 		return "active", verification
 	case clinical == "resolved":
 		return clinical, verification
@@ -106,12 +107,12 @@ func allergyStatus(r *clinic.Record) (clinical, verification string) {
 }
 
 // isOperation is false of an addendum, which as a Procedure would count as a second operation.
-func isOperation(r *clinic.Record) bool {
-	return r.Kind == clinic.KindSurgery && r.Field("addendum_to") == ""
+func isOperation(r *record.Record) bool {
+	return r.Kind == record.KindSurgery && r.Field("addendum_to") == ""
 }
 
 // procedure has each unit in an extension, since R4's usedReference cannot point to one.
-func procedure(r *clinic.Record, chart *notes, units list) object {
+func procedure(r *record.Record, chart *notes, units list) object {
 	var extensions list
 	for _, unit := range units {
 		extensions = append(extensions, object{{"url", ownSystem + "blood-product"}, {"valueReference", unit}})
@@ -123,7 +124,7 @@ func procedure(r *clinic.Record, chart *notes, units list) object {
 	}
 	return resource("Procedure", r.ID.String(), object{
 		status(r, statusAmong(r, statusAmong(r, "completed", unfinished...), "preparation", "not-done")), chart.subject(r), note(r), performed,
-		{"code", concept(cmp.Or(r.Procedure(), r.Kind))},
+		{"code", concept(cmp.Or(clinic.ProcedureOf(r), r.Kind))},
 		{"reasonCode", list{concept(r.Field("indication"))}},
 		{"bodySite", list{concept(r.Field("side"))}},
 		{"extension", extensions},
@@ -137,14 +138,14 @@ func bloodProducts(keys []string) (references list) {
 	return references
 }
 
-func document(r *clinic.Record, chart *notes, units list) object {
+func document(r *record.Record, chart *notes, units list) object {
 	first := r.Entities[0]
 	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
 	return resource("DocumentReference", r.ID.String(), object{
 		status(r, "current"), chart.subject(r),
 		{"type", concept(r.Kind)},
 		{"date", instant(r.Time)},
-		{"description", r.Describe()},
+		{"description", clinic.Describe(r)},
 		{"content", list{object{{"attachment", attachment}}}},
 		{"context", object{{"related", units}}},
 	})

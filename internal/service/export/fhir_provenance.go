@@ -3,7 +3,7 @@ package export
 import (
 	"cmp"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 )
 
 var (
@@ -13,7 +13,7 @@ var (
 )
 
 // provenance says which phone wrote some resources, for whom, and where they are in the ledger.
-func provenance(r *clinic.Record, of []object) object {
+func provenance(r *record.Record, of []object) object {
 	agent := func(role any, name string) any {
 		return when(cleaned(name) != "", object{{"type", role}, {"who", display(name)}})
 	}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 )
 
 // R4 requires vital signs to follow its profiles for them, which fix these codes and units.
@@ -37,7 +37,7 @@ var (
 )
 
 // vitals gives a panel, which has the event's id and its scores, and then an observation of each sign.
-func vitals(r *clinic.Record, chart *notes) []object {
+func vitals(r *record.Record, chart *notes) []object {
 	id := r.ID.String()
 	shared := object{status(r, "final"), {"subject", fixed(chart.subject(r).value)}, {"effectiveDateTime", instant(r.At())}}
 	observation := func(suffix string, members ...member) object {
@@ -61,7 +61,7 @@ func vitals(r *clinic.Record, chart *notes) []object {
 }
 
 // value gives a measure's number or, with false, says that it is not known.
-func (m measure) value(r *clinic.Record) (_ member, known bool) {
+func (m measure) value(r *record.Record) (_ member, known bool) {
 	switch n, ok := r.Number(m.field); {
 	case ok && m.unit != "":
 		return member{"valueQuantity", object{{"value", n}, {"unit", m.unit}, {"system", ucum}, {"code", m.unit}}}, true
@@ -72,7 +72,7 @@ func (m measure) value(r *clinic.Record) (_ member, known bool) {
 }
 
 // components gives all of some measures, unless none is known.
-func components(r *clinic.Record, measures []measure) member {
+func components(r *record.Record, measures []measure) member {
 	parts := list{}
 	some := false
 	for _, m := range measures {

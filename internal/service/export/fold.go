@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/export/jsontext"
@@ -46,7 +47,7 @@ func (f folder) family(key string) (family []clinic.Case, cut bool, err error) {
 func (f folder) readLightly(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
 	return f.read(entity, func(entries []event.Entry) []event.Entry {
 		for i := range entries {
-			if len(entries[i].Body) > longestField && clinic.KindOf(entries[i].Kind) != clinic.KindSplit { // whose list may be long
+			if len(entries[i].Body) > longestField && record.KindOf(entries[i].Kind) != record.KindSplit { // whose list may be long
 				entries[i].Body = lightened(entries[i].Body)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -110,7 +111,7 @@ func (g *guide) forget() {
 }
 
 // record gives an entry as its chart has it, and that chart's notes.
-func (g *guide) record(e *event.Entry) (*clinic.Record, *notes) {
+func (g *guide) record(e *event.Entry) (*record.Record, *notes) {
 	n := g.byEntity[clinic.Home(e)]
 	return n.Record(e), n
 }
@@ -121,10 +122,10 @@ func (g *guide) doubts(e *event.Entry) bool {
 }
 
 // unitsOf gives the key of each bag that a record names.
-func (g *guide) unitsOf(r *clinic.Record) (keys []string) {
+func (g *guide) unitsOf(r *record.Record) (keys []string) {
 	for _, entity := range r.Entities {
-		if clinic.TypeOf(entity) == clinic.UnitType {
-			keys = append(keys, g.byEntity[entity].KeyFor(clinic.UnitType, entity.Key))
+		if record.TypeOf(entity) == record.UnitType {
+			keys = append(keys, g.byEntity[entity].KeyFor(record.UnitType, entity.Key))
 		}
 	}
 	return slices.Compact(keys)

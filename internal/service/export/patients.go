@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 )
 
 var patientColumns = []string{
@@ -32,7 +33,7 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 	}
 	var keys []string
 	for _, entity := range src.Named() {
-		if clinic.TypeOf(entity) == clinic.PatientType {
+		if record.TypeOf(entity) == record.PatientType {
 			keys = append(keys, entity.Key)
 		}
 	}
@@ -75,7 +76,7 @@ func (l *lister) rows(keys []string) (rows []patientRow, _ error) {
 }
 
 func (l *lister) familyRows(key string) (rows []patientRow, _ error) {
-	if known, ok := l.tied.Load(clinic.KeyOf(key)); ok {
+	if known, ok := l.tied.Load(record.KeyOf(key)); ok {
 		return known.([]patientRow), nil
 	}
 	family, cut, err := l.charts.family(key)
@@ -95,7 +96,7 @@ func (l *lister) familyRows(key string) (rows []patientRow, _ error) {
 	}
 	if len(wristbands) > 1 {
 		for _, wristband := range wristbands {
-			l.tied.Store(clinic.KeyOf(wristband), rows)
+			l.tied.Store(record.KeyOf(wristband), rows)
 		}
 	}
 	return rows, nil
@@ -109,8 +110,8 @@ func patientCells(c clinic.Case, standing string) []string {
 	}
 	for _, stay := range c.Stays {
 		for _, r := range stay.Records {
-			if isOperation(r) && !r.NotDone() && r.Procedure() != "" {
-				operations = append(operations, r.Procedure())
+			if isOperation(r) && !r.NotDone() && clinic.ProcedureOf(r) != "" {
+				operations = append(operations, clinic.ProcedureOf(r))
 			}
 		}
 	}

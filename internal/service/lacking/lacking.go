@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -77,7 +78,7 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 		for hole := range holes {
 			charts[i].Latest = &hole
 		}
-		if clinic.TypeOf(lacks.Entity) == clinic.PatientType {
+		if record.TypeOf(lacks.Entity) == record.PatientType {
 			patients = append(patients, &charts[i])
 		}
 	}
@@ -103,13 +104,13 @@ func byPatient(charts []Chart) []Chart {
 	joined := charts[:0]
 	places := map[string]int{}
 	for _, c := range charts {
-		if clinic.TypeOf(c.Entity) != clinic.PatientType {
+		if record.TypeOf(c.Entity) != record.PatientType {
 			joined = append(joined, c)
 			continue
 		}
-		place, met := places[clinic.KeyOf(c.Key)]
+		place, met := places[record.KeyOf(c.Key)]
 		if !met {
-			places[clinic.KeyOf(c.Key)] = len(joined)
+			places[record.KeyOf(c.Key)] = len(joined)
 			joined = append(joined, c)
 			continue
 		}
@@ -130,7 +131,7 @@ func walkingOrder(a, b Chart) int {
 			return 0
 		case c.CareUnknown:
 			return 1
-		case clinic.TypeOf(c.Entity) == clinic.PatientType:
+		case record.TypeOf(c.Entity) == record.PatientType:
 			return 2
 		}
 		return 3
@@ -160,7 +161,7 @@ func phonesOf(snapshot *report.Snapshot, leads []report.Lead) ([]Phone, error) {
 		}
 		for _, e := range slices.Backward(entries) {
 			if phone := sought[e.ID.Phone]; phone != nil {
-				phone.LastCarer = clinic.NewRecord(e).Carer()
+				phone.LastCarer = record.NewRecord(e).Carer()
 				phone.LastRecord = time.Unix(e.Stamped, 0).UTC()
 				delete(sought, e.ID.Phone)
 			}

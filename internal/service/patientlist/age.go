@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/sheet"
 )
 
@@ -32,18 +33,18 @@ func readAge(cell string) (string, error) {
 // unitWord gives a unit as a chart reads it: "months" for a form's "Month(s)".
 func unitWord(unit string) string {
 	word := strings.NewReplacer("(s)", "s", "(es)", "es").Replace(strings.ToLower(unit))
-	if strings.TrimSuffix(clinic.Fold(word), "s") == "annee" {
+	if strings.TrimSuffix(words.Fold(word), "s") == "annee" {
 		return "ans"
 	}
 	return word
 }
 
-func isSpanOfTime(cell string) bool { return spanOfTime.MatchString(clinic.Fold(unitWord(cell))) }
+func isSpanOfTime(cell string) bool { return spanOfTime.MatchString(words.Fold(unitWord(cell))) }
 
 // yearsIn gives the length of a unit of age. S may be for semanas, though a chart reads "40s" as years.
 func yearsIn(unit string) (float64, bool) {
 	years, ok := clinic.YearsOf("1 " + unitWord(unit))
-	return years, ok && clinic.Fold(unit) != "s" && strings.ContainsFunc(unit, unicode.IsLetter)
+	return years, ok && words.Fold(unit) != "s" && strings.ContainsFunc(unit, unicode.IsLetter)
 }
 
 // readAgeIn reads an age whose unit is in another cell.
@@ -56,7 +57,7 @@ func readAgeIn(cell, unit string) (string, error) {
 	if _, bare := clinic.YearsOf(whole); bare && length != 1 {
 		return whole, nil
 	}
-	_, own, _ := clinic.Amount(clinic.Fold(cell))
+	_, own, _ := words.Amount(words.Fold(cell))
 	if ownLength, has := yearsIn(own); has && ownLength != length {
 		return "", fmt.Errorf("%q is not in %q, which the row gives as its unit", cell, unit)
 	}
@@ -81,7 +82,7 @@ func (t table) isAgeUnit(column int) bool {
 		if _, is := yearsIn(cell); !is && !isBlank(ageUnit, cell) && !sheet.IsDitto(cell) {
 			return false
 		}
-		shown = shown || isSpanOfTime(cell) || rest != "" && clinic.Fold(cell) == "y" // wards may be lettered
+		shown = shown || isSpanOfTime(cell) || rest != "" && words.Fold(cell) == "y" // wards may be lettered
 	}
 	return shown
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 )
 
 var (
@@ -32,11 +32,11 @@ var (
 
 // readAllergy keeps what a heading adds to its cell, as "Penicillin allergy" does to "Yes".
 func readAllergy(heading, cell string) (meaning, value string) {
-	answer := strings.Trim(clinic.Fold(cell), " .")
+	answer := strings.Trim(words.Fold(cell), " .")
 	no := slices.Contains(noWords, answer) || !namesAnAllergy(cell)
 	yes := slices.Contains(yesWords, answer)
 	named := slices.DeleteFunc(strings.FieldsFunc(example.ReplaceAllString(heading, ""), isNoLetter), func(word string) bool {
-		return allergyHeading.MatchString(clinic.Fold(word)) || slices.Contains(anyAllergy, clinic.Fold(word))
+		return allergyHeading.MatchString(words.Fold(word)) || slices.Contains(anyAllergy, words.Fold(word))
 	})
 	whole := strings.ReplaceAll(heading, ";", ",") + ": " + cell
 	switch {
@@ -48,7 +48,7 @@ func readAllergy(heading, cell string) (meaning, value string) {
 		return allergies, cell
 	case no:
 		return note, whole
-	case yes && !slices.ContainsFunc(named, func(word string) bool { return slices.Contains(aboutAllergies, clinic.Fold(word)) }):
+	case yes && !slices.ContainsFunc(named, func(word string) bool { return slices.Contains(aboutAllergies, words.Fold(word)) }):
 		return allergies, strings.Join(named, " ")
 	}
 	return allergies, whole

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/sheet"
 )
 
@@ -189,7 +189,7 @@ func columnsUnder(row sheet.Row) []Column {
 
 // plainHeading gives a heading as meanings has them, and takes off the form of date that it may end in.
 func plainHeading(cell string) (string, DateOrder) {
-	plain := strings.Join(strings.FieldsFunc(clinic.Fold(cell), func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	plain := strings.Join(strings.FieldsFunc(words.Fold(cell), func(r rune) bool { return !unicode.IsLetter(r) }), "")
 	switch {
 	case plain == "patient" && strings.Contains(cell, "#"): // their number, not their name
 		return "patient#", ""
@@ -248,7 +248,7 @@ var (
 
 // headingWords gives a heading's words as clinic.Fold gives them, with a space between each two.
 func headingWords(heading string) string {
-	return clinic.Fold(strings.Join(strings.FieldsFunc(heading, isNoLetter), " "))
+	return words.Fold(strings.Join(strings.FieldsFunc(heading, isNoLetter), " "))
 }
 
 // withoutForm gives what a heading asks about, and whether it asks for a date: "sortie" for "Date de sortie".

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -19,7 +21,7 @@ type chart struct {
 
 // compareWith decides what becomes of a row, whose writes have some ids. It stays New only if it may be written.
 func (p *Patient) compareWith(c chart, ids []event.ID) {
-	var own, others []*clinic.Record
+	var own, others []*record.Record
 	for _, r := range c.Timeline {
 		if slices.Contains(ids, r.ID) {
 			own = append(own, r)
@@ -27,15 +29,15 @@ func (p *Patient) compareWith(c chart, ids []event.ID) {
 			others = append(others, r)
 		}
 	}
-	begun := slices.ContainsFunc(own, func(r *clinic.Record) bool { return r.ID == ids[0] })
-	triaged := slices.ContainsFunc(others, func(r *clinic.Record) bool { return r.Kind == clinic.KindTriage })
-	registered := slices.ContainsFunc(others, func(r *clinic.Record) bool { return r.Kind == clinic.KindRegister && !r.Struck })
+	begun := slices.ContainsFunc(own, func(r *record.Record) bool { return r.ID == ids[0] })
+	triaged := slices.ContainsFunc(others, func(r *record.Record) bool { return r.Kind == record.KindTriage })
+	registered := slices.ContainsFunc(others, func(r *record.Record) bool { return r.Kind == record.KindRegister && !r.Struck })
 	switch {
 	// A row that gives its arrival is of the stay that it began. Any other may be of a return.
 	case c.Discharged != "" && (!begun || p.Fields[arrived] == ""):
 		p.refuse("The chart of this wristband says that the patient has left (%s). If they are back, readmit them in the app.", c.Discharged)
 	case begun && (len(own) == len(ids) || triaged || c.Discharged != ""): // what staff have changed or struck since is newer
-		if !slices.ContainsFunc(own, func(r *clinic.Record) bool { return r.Missing }) {
+		if !slices.ContainsFunc(own, func(r *record.Record) bool { return r.Missing }) {
 			p.State = Known
 		}
 		p.written = true
@@ -61,13 +63,13 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 			found = append(found, strings.ReplaceAll(meaning, "_", " ")+" "+value)
 		}
 	}
-	check(name, clinic.Fold(p.Fields[name]) == clinic.Fold(c.Name))
+	check(name, words.Fold(p.Fields[name]) == words.Fold(c.Name))
 	check(sex, clinic.SexOf(p.Fields[sex]) == clinic.SexOf(c.Sex))
-	check(age, clinic.Fold(p.Fields[age]) == clinic.Fold(c.Age))
+	check(age, words.Fold(p.Fields[age]) == words.Fold(c.Age))
 	check(born, p.Fields[born] == c.Born)
 	check(bloodGroup, clinic.SameBloodGroup(p.Fields[bloodGroup], c.BloodGroup))
 	for _, listed := range p.allergies() {
-		if !slices.ContainsFunc(c.Allergies, func(a clinic.Allergy) bool { return clinic.Fold(a.Substance) == clinic.Fold(listed.Substance) }) {
+		if !slices.ContainsFunc(c.Allergies, func(a clinic.Allergy) bool { return words.Fold(a.Substance) == words.Fold(listed.Substance) }) {
 			found = append(found, "allergy to "+listed.Substance)
 		}
 	}
@@ -76,5 +78,5 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 
 // allergies are a row's, as its chart would have them.
 func (p *Patient) allergies() []clinic.Allergy {
-	return clinic.NewRecord(&event.Entry{Event: event.Event{Kind: clinic.KindRegister, Body: p.writes()[0].Body}}).Allergies()
+	return clinic.AllergiesOf(record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindRegister, Body: p.writes()[0].Body}}))
 }

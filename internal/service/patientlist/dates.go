@@ -9,7 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 )
 
 // A DateOrder says how to read 03/04/1990. Empty is not known.
@@ -91,7 +92,7 @@ func readDate(written string, order DateOrder, zone *time.Location) (time.Time, 
 	first := func(layouts ...string) time.Time {
 		for _, layout := range layouts {
 			if day, err := time.Parse(layout, dateGaps.ReplaceAllString(date, " ")); err == nil && clock == "0:00" {
-				return clinic.StartOfDay(day, zone) // some days have no midnight
+				return record.StartOfDay(day, zone) // some days have no midnight
 			}
 			if moment, err := time.ParseInLocation(layout+" "+clockLayout, dateGaps.ReplaceAllString(date, " ")+" "+clock, zone); err == nil {
 				return moment
@@ -123,7 +124,7 @@ func readDate(written string, order DateOrder, zone *time.Location) (time.Time, 
 // readBirth reads a date of birth, or a year alone.
 func readBirth(written string, order DateOrder, now time.Time) (string, error) {
 	const firstYear = 1905 // a spreadsheet shows a blank date as a day in 1899, 1900 or 1904
-	if year, err := strconv.Atoi(clinic.Fold(written)); err == nil && year >= firstYear && year <= now.Year() {
+	if year, err := strconv.Atoi(words.Fold(written)); err == nil && year >= firstYear && year <= now.Year() {
 		return strconv.Itoa(year), nil
 	}
 	if shortYear.MatchString(inEnglish(written)) {

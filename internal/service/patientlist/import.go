@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -227,7 +228,7 @@ func chartOf(site clinic.Site, read event.ChartReader, p *Patient, standings []f
 		family, _, err := within.Cases(key)
 		if i := slices.IndexFunc(family, func(c clinic.Case) bool { return c.Wears(key) }); i >= 0 {
 			c.Case = family[i]
-			c.abridged = allowance.Omitted(clinic.PatientType) > 0
+			c.abridged = allowance.Omitted(record.PatientType) > 0
 			return c, nil
 		} else if err != nil {
 			return c, err

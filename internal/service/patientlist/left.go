@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/sheet"
 )
 
@@ -86,7 +86,7 @@ func isOutcomeHeading(heading string) bool {
 
 // cellWords folds a cell, and reads the underscores of a form's code as spaces.
 func cellWords(cell string) string {
-	return strings.TrimSpace(strings.ReplaceAll(clinic.Fold(cell), "_", " "))
+	return strings.TrimSpace(strings.ReplaceAll(words.Fold(cell), "_", " "))
 }
 
 func saysLeft(said string) bool {
@@ -94,7 +94,7 @@ func saysLeft(said string) bool {
 }
 
 func isLeftCode(cell string) bool {
-	code := clinic.Fold(cell)
+	code := words.Fold(cell)
 	return leftCode.MatchString(code) && code != "homeless"
 }
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/service/sheet"
 )
 
@@ -143,7 +143,7 @@ func (l *List) refuseRepeats() {
 	rowsOf := map[string][]*Patient{}
 	for i := range l.Patients {
 		if p := &l.Patients[i]; p.Wristband != "" {
-			band := clinic.KeyOf(p.Wristband)
+			band := record.KeyOf(p.Wristband)
 			rowsOf[band] = append(rowsOf[band], p)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 )
 
 // monthWords has each month in French and Spanish, from January on, as clinic.Fold gives them.
@@ -22,7 +22,7 @@ var (
 
 // inEnglish folds a date, and names its month as package time does.
 func inEnglish(written string) string {
-	return letters.ReplaceAllStringFunc(dateFiller.ReplaceAllString(clinic.Fold(written), "$1 "), func(word string) string {
+	return letters.ReplaceAllStringFunc(dateFiller.ReplaceAllString(words.Fold(written), "$1 "), func(word string) string {
 		for i, words := range monthWords {
 			if slices.Contains(strings.Fields(words), word) {
 				return strings.ToLower(time.Month(i + 1).String()[:3])

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/sheet"
 )
@@ -86,7 +88,7 @@ func (t table) rowProblem(row sheet.Row) string {
 			t.foreign[row.Line], t.heading.Line)
 	case len(row.Cells) > len(t.columns) || t.separator != '\t' && row.Width > t.heading.Width: // a stray one shifts the cells after it
 		return "It has more cells than there are headings. Head every column, and put a cell that has a comma in quotation marks."
-	case slices.Contains(notKnown, strings.ToLower(clinic.KeyOf(band))):
+	case slices.Contains(notKnown, strings.ToLower(record.KeyOf(band))):
 		return "It has no wristband."
 	case sheet.IsDitto(band):
 		return "Its wristband only stands for the one above."
@@ -159,7 +161,7 @@ func dittoError(cell string) error {
 
 // isBlank reports whether a cell only stands in for an empty one.
 func isBlank(meaning, cell string) bool {
-	word := clinic.Fold(cell)
+	word := words.Fold(cell)
 	switch {
 	case meaning == name:
 		return false
@@ -181,7 +183,7 @@ func readGroup(cell string) (string, error) {
 }
 
 func readTriage(cell string) (string, error) {
-	category, ok := triageCategories[clinic.Fold(cell)]
+	category, ok := triageCategories[words.Fold(cell)]
 	if !ok {
 		return "", fmt.Errorf("%q is not red, yellow, green, grey or black", cell)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 )
 
 // sexWords counts the cells of a list's column for sex, by what they say. In Spanish, M is masculino beside F, but
@@ -20,7 +21,7 @@ func countSexes(cells []string) sexWords {
 	return counts
 }
 
-func sexWord(cell string) string { return strings.Trim(clinic.Fold(cell), " .") }
+func sexWord(cell string) string { return strings.Trim(words.Fold(cell), " .") }
 
 // feminine is how many cells write a woman in a way that leaves M for a man.
 func (s sexWords) feminine() (n int) {
@@ -52,7 +53,7 @@ func (s sexWords) inSpanish(letter string) string {
 // read gives the sex in a cell under a heading.
 func (s sexWords) read(heading, cell string) (string, error) {
 	word := sexWord(cell)
-	heading = clinic.Fold(heading)
+	heading = words.Fold(heading)
 	spanish := strings.Contains(heading, "sexo")
 	// Under an English heading, only the cells can show that a list was filled in in Spanish.
 	mayBeSpanish := !strings.Contains(heading, "sexe") && s.feminine() == 0 && s["h"]+s["v"]+s["hombre"] > 0
@@ -69,7 +70,7 @@ func (s sexWords) read(heading, cell string) (string, error) {
 		return "", fmt.Errorf("%q could be male or mujer, since other rows have H, V or hombre; write those as M, or each word in full", cell)
 	case known != "":
 		return known, nil
-	case slices.Contains([]string{"x", "other", "intersex"}, clinic.Fold(cell)):
+	case slices.Contains([]string{"x", "other", "intersex"}, words.Fold(cell)):
 		return cell, nil
 	}
 	return "", fmt.Errorf("%q is not female, male or other", cell)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/sheet"
 )
 
@@ -44,7 +44,7 @@ func (t table) repeatsFrom(column int) bool {
 // gainsays reports whether a row has something in a column that it has not in another.
 func gainsays(row sheet.Row, column, other int) bool {
 	cell := cellText(row, column)
-	return !isBlank("", cell) && clinic.Fold(cell) != clinic.Fold(cellText(row, other))
+	return !isBlank("", cell) && words.Fold(cell) != words.Fold(cellText(row, other))
 }
 
 // rivals gives each pair of columns that have one heading, of which a patient can have only one.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/model/event"
 )
@@ -28,7 +28,7 @@ func (p *Patient) keyedWrites() (keyed []keyedWrite) {
 }
 
 func (p *Patient) entity() event.Entity {
-	return event.Entity{Type: clinic.PatientType, Key: p.Wristband}
+	return event.Entity{Type: record.PatientType, Key: p.Wristband}
 }
 
 func (p *Patient) ids() (ids []event.ID) {
@@ -54,9 +54,9 @@ func (p *Patient) writes() []event.Write {
 			registration[meaning] = value
 		}
 	}
-	writes := []event.Write{p.write(clinic.KindRegister, registration)}
+	writes := []event.Write{p.write(record.KindRegister, registration)}
 	if len(category) > 0 {
-		writes = append(writes, p.write(clinic.KindTriage, category))
+		writes = append(writes, p.write(record.KindTriage, category))
 	}
 	return writes
 }

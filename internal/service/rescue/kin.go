@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
@@ -71,7 +71,7 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			survey.Wards = append(survey.Wards, roster.Assignment{Line: line.ID.Phone, Ward: line.Ward})
 		}
 		for _, entity := range line.Entities {
-			if clinic.TypeOf(entity) == clinic.PatientType {
+			if record.TypeOf(entity) == record.PatientType {
 				survey.add(entity.Key, line)
 			}
 		}
@@ -81,10 +81,10 @@ func SurveyOf(export io.Reader) (Survey, error) {
 }
 
 func (s *Survey) add(key string, line Line) {
-	band := s.Wristbands[clinic.KeyOf(key)]
+	band := s.Wristbands[record.KeyOf(key)]
 	if band == nil {
 		band = &Wristband{Key: key, First: line.ID}
-		s.Wristbands[clinic.KeyOf(key)] = band
+		s.Wristbands[record.KeyOf(key)] = band
 	}
 	if origin := (Origin{Phone: line.ID.Phone, Term: line.Position.Term}); !slices.Contains(band.Origins, origin) {
 		band.Origins = append(band.Origins, origin)
@@ -112,8 +112,8 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 			}
 			here = map[string][]event.Entity{}
 			for entity := range s.Entities() {
-				if clinic.TypeOf(entity) == clinic.PatientType {
-					key := clinic.KeyOf(entity.Key)
+				if record.TypeOf(entity) == record.PatientType {
+					key := record.KeyOf(entity.Key)
 					here[key] = append(here[key], entity)
 				}
 			}
@@ -139,7 +139,7 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	for _, band := range foreign {
 		doubted := slices.ContainsFunc(band.Origins, func(o Origin) bool { return !former[o.Phone] })
 		if !doubted {
-			if doubted, err = known.ofAThirdSite(snapshot, here[clinic.KeyOf(band.Key)], former); err != nil {
+			if doubted, err = known.ofAThirdSite(snapshot, here[record.KeyOf(band.Key)], former); err != nil {
 				return err
 			}
 		}
@@ -171,7 +171,7 @@ func isOwnTerm(s *server.Server, term event.Term) bool {
 func refuseShared(foreign []*Wristband, here map[string][]event.Entity, standing server.Standing) error {
 	var shared []string
 	for _, band := range foreign {
-		if len(here[clinic.KeyOf(band.Key)]) > 0 {
+		if len(here[record.KeyOf(band.Key)]) > 0 {
 			shared = append(shared, band.Key)
 		}
 	}

@@ -1,7 +1,7 @@
 package rescue
 
 import (
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/moved"
 )
@@ -34,7 +34,7 @@ func (p *places) follow(line Line, now event.Position) {
 	if line.returnedAt.Seq != 0 {
 		m.returns = len(p.returns)
 	}
-	p.trailOf(line).add(clinic.KindOf(line.Kind), m)
+	p.trailOf(line).add(record.KindOf(line.Kind), m)
 	p.anyTwice = p.anyTwice || len(line.again) > 0
 }
 

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -35,8 +35,8 @@ type trails map[event.Entity]*trail
 // of gives the trail of a record's chart.
 func (all trails) of(entities []event.Entity) (found *trail) {
 	for _, entity := range entities {
-		if clinic.Folded(entity) {
-			entity = event.Entity{Type: clinic.TypeOf(entity), Key: clinic.KeyOf(entity.Key)}
+		if record.Folded(entity) {
+			entity = event.Entity{Type: record.TypeOf(entity), Key: record.KeyOf(entity.Key)}
 		}
 		if all[entity] == nil {
 			all[entity] = &trail{byKind: map[string][]mark{}}
@@ -65,7 +65,7 @@ func (t *trail) take(other *trail) {
 }
 
 // followedKinds are those of which a fold asks whether they had been seen. There may be any number of others.
-var followedKinds = append([]string{clinic.KindSurgery, clinic.KindDose, clinic.KindVitals}, clinic.EssentialKinds...)
+var followedKinds = append([]string{record.KindSurgery, record.KindDose, record.KindVitals}, record.EssentialKinds...)
 
 func (t *trail) add(kind string, m mark) {
 	if !slices.Contains(followedKinds, kind) {

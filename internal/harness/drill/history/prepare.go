@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
@@ -92,7 +93,7 @@ func (p *past) found() error {
 		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
 		Opened: func(s *server.Server) { s.SetHasty(p.hasty()) },
 		Server: server.Config{
-			Essential: clinic.EssentialKinds, Care: clinic.Care{}, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
+			Essential: record.EssentialKinds, Care: clinic.Care{}, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
 			SyncPeriod: drilltime.Seconds(s.Sync.PeriodS),
 		},
 	})

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/harness/drill/judge"
 	"lifeboat/internal/harness/drill/workload"
@@ -105,8 +105,8 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 	boot := b.Boots[id.Boot]
 	boot.Writes = append(boot.Writes, Write{
 		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed,
-		Patient: b.patientOf(e), Essential: slices.Contains(clinic.EssentialKinds, e.Write.Kind),
-		Large: len(e.Write.Body) >= largeBody && !slices.Contains(clinic.EssentialKinds, e.Write.Kind),
+		Patient: b.patientOf(e), Essential: slices.Contains(record.EssentialKinds, e.Write.Kind),
+		Large: len(e.Write.Body) >= largeBody && !slices.Contains(record.EssentialKinds, e.Write.Kind),
 		Due:   e.T, Local: Never, Copied: Never, Stamped: Never, Safe: Never,
 	})
 	b.Written++

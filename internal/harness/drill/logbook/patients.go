@@ -3,7 +3,7 @@ package logbook
 import (
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 )
@@ -17,7 +17,7 @@ type Patient struct {
 
 // patientOf notes what a line says of its patient's stay, and returns the patient's place, or 0 if it names none.
 func (b *Book) patientOf(e workload.Event) int32 {
-	named := slices.IndexFunc(e.Write.Entities, func(entity event.Entity) bool { return entity.Type == clinic.PatientType })
+	named := slices.IndexFunc(e.Write.Entities, func(entity event.Entity) bool { return entity.Type == record.PatientType })
 	if named < 0 {
 		return 0
 	}
@@ -27,9 +27,9 @@ func (b *Book) patientOf(e workload.Event) int32 {
 		b.patients[entity] = int32(len(b.Patients))
 	}
 	p := &b.Patients[b.patients[entity]-1]
-	changesStay := e.Write.Kind == clinic.KindDischarge || e.Write.Kind == clinic.KindRegister || e.Write.Kind == clinic.KindMove
+	changesStay := e.Write.Kind == record.KindDischarge || e.Write.Kind == record.KindRegister || e.Write.Kind == record.KindMove
 	if changesStay && e.T >= p.Since { // a history's writes come grouped by phone, and not in order of time
-		p.Discharged = e.Write.Kind == clinic.KindDischarge
+		p.Discharged = e.Write.Kind == record.KindDischarge
 		p.Since = e.T
 	}
 	return b.patients[entity]

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -65,14 +66,14 @@ func (c *Cache) note(card *Card, e *event.Entry) {
 	if e.Body == nil {
 		return
 	}
-	switch clinic.KindOf(e.Kind) {
-	case clinic.KindRegister:
+	switch record.KindOf(e.Kind) {
+	case record.KindRegister:
 		c.noteName(card, e)
 		card.notePlace(e)
-	case clinic.KindMove, clinic.KindDischarge:
+	case record.KindMove, record.KindDischarge:
 		card.notePlace(e)
-	case clinic.KindCorrection, clinic.KindSplit:
-		c.noteWithdrawn(card, clinic.NewRecord(e).Withdraws(card.Entity.Key))
+	case record.KindCorrection, record.KindSplit:
+		c.noteWithdrawn(card, record.NewRecord(e).Withdraws(card.Entity.Key))
 	}
 }
 
@@ -96,7 +97,7 @@ func (c *Cache) noteName(card *Card, e *event.Entry) {
 		return
 	}
 	id := clinic.Identity{Name: card.Name, Alias: card.Alias}
-	id.Update(clinic.NewRecord(e))
+	id.Update(record.NewRecord(e))
 	if id.Name == card.Name && id.Alias == card.Alias {
 		return
 	}
@@ -116,9 +117,9 @@ func (c *Cache) unname(card *Card) {
 }
 
 func (card *Card) notePlace(e *event.Entry) {
-	r := clinic.NewRecord(e)
-	left := r.Kind == clinic.KindDischarge
-	if ward := r.Place().Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.FirstPlace().Before(card.Placed)) {
+	r := record.NewRecord(e)
+	left := r.Kind == record.KindDischarge
+	if ward := clinic.PlaceOf(r).Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.FirstPlace().Before(card.Placed)) {
 		card.Ward = ward
 		if left {
 			card.Ward = ""
@@ -134,7 +135,7 @@ func (c *Cache) Relabel(patient clinic.Summary, namings map[string]clinic.Naming
 	left := patient.Discharged != "" && !patient.InCare()
 	var cards []*Card
 	for key, n := range namings {
-		card := c.cards[event.Entity{Type: clinic.PatientType, Key: key}]
+		card := c.cards[event.Entity{Type: record.PatientType, Key: key}]
 		if card == nil || card.Owed && (c.asOf == 0 || c.Behind(card.Entity)) {
 			ward = "" // it may lack the last move, or the last name
 			left = false

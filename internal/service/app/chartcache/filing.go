@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/run"
@@ -74,7 +75,7 @@ func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, our
 		e := &entries[i]
 		for j, entity := range e.Entities {
 			switch {
-			case !counting || !clinic.Folded(entity):
+			case !counting || !record.Folded(entity):
 			case first:
 				c.meet(c.card(entity, now), e, func() bool { return ours(e, j) })
 			case c.cards[entity] == nil: // it was dropped
@@ -83,7 +84,7 @@ func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, our
 				card.doubt()
 			}
 			// A move tells which stay care belongs to, even with no body.
-			if c.again.entities[entity] && c.cards[entity] != nil && (e.Body != nil || clinic.KindOf(e.Kind) == clinic.KindMove) {
+			if c.again.entities[entity] && c.cards[entity] != nil && (e.Body != nil || record.KindOf(e.Kind) == record.KindMove) {
 				c.file(c.cards[entity], e)
 			}
 		}
@@ -99,7 +100,7 @@ func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, our
 	}
 }
 
-func isUnit(entity event.Entity) bool { return clinic.TypeOf(entity) == clinic.UnitType }
+func isUnit(entity event.Entity) bool { return record.TypeOf(entity) == record.UnitType }
 
 // meet takes an entry from the engine. The list has already said what to follow of those that it covers, but every
 // unit is followed, since a bag that was used long ago must still draw a warning.
@@ -120,7 +121,7 @@ func (c *Cache) meet(card *Card, e *event.Entry, ours func() bool) {
 		c.note(card, e)
 		card.Met = true
 	case card.Tally.Has(e, card.Entity):
-	case card.Depth == Brief && clinic.Observation(e.Kind):
+	case card.Depth == Brief && record.Observation(e.Kind):
 		card.count(e)
 		card.Owed = true
 	default:
@@ -140,7 +141,7 @@ func (card *Card) noteAmendment(kind string) {
 // noteBeginning takes a chart that starts after the list, with the record that charts start with, to have no past.
 // If it has one, the next list shows that.
 func (c *Cache) noteBeginning(card *Card, kind string) {
-	if meant := clinic.KindOf(kind); !card.Met && (meant == clinic.KindRegister || meant == clinic.KindBloodReceive) {
+	if meant := record.KindOf(kind); !card.Met && (meant == record.KindRegister || meant == record.KindBloodReceive) {
 		card.Vouched = c.listedThrough()
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -33,23 +35,23 @@ func (c *Cache) hasRecords(entity event.Entity) bool {
 }
 
 // searchForm is clinic.Fold without dashes, which people leave out of both wristbands and names.
-func searchForm(text string) string { return strings.ReplaceAll(clinic.Fold(text), "-", "") }
+func searchForm(text string) string { return strings.ReplaceAll(words.Fold(text), "-", "") }
 
 // Find gives the cards of the patients who have every word of some text, however either is accented or spelt.
 // A wristband has one card, and the one that the text names comes first.
 func (c *Cache) Find(text string) []Card {
 	words := strings.Fields(searchForm(text))
-	wanted := clinic.KeyOf(text)
+	wanted := record.KeyOf(text)
 	byBand := map[string]Card{}
 	for entity, card := range c.cards {
-		if clinic.TypeOf(entity) != clinic.PatientType {
+		if record.TypeOf(entity) != record.PatientType {
 			continue
 		}
 		label := strings.ReplaceAll(searchForm(entity.Key), " ", "") + " " + searchForm(card.Name+" "+card.Alias)
 		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(label, word) }) || !c.hasRecords(entity) {
 			continue
 		}
-		band := clinic.KeyOf(entity.Key)
+		band := record.KeyOf(entity.Key)
 		if other, met := byBand[band]; !met || betterCard(*card, other) {
 			byBand[band] = *card
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
@@ -154,7 +155,7 @@ func (c *Cache) tidy(card *Card, now int64, needed bool) {
 	case !needed && !listed && idle >= keepChart:
 		c.unfollow(card)
 		c.unname(card)
-	case !needed && card.Depth == Full && clinic.TypeOf(card.Entity) == clinic.PatientType && listed:
+	case !needed && card.Depth == Full && record.TypeOf(card.Entity) == record.PatientType && listed:
 		card.Depth = Brief
 		c.compact(card)
 	case card.Unpacked || card.Size > card.Compacted*3/2+slack || card.Size == 0 && len(c.trays[card.Entity]) > 4*slack:
@@ -239,7 +240,7 @@ func (c *Cache) unfollow(card *Card) {
 }
 
 func (c *Cache) forget(card *Card) {
-	if card.Met && clinic.Folded(card.Entity) {
+	if card.Met && record.Folded(card.Entity) {
 		*c.read.carded(card.Entity) = nil
 	}
 	c.unname(card)

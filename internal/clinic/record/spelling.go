@@ -1,19 +1,16 @@
-package clinic
+package record
 
 import (
 	"bytes"
-	"iter"
-	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/unicode/norm"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
-
-// History keeps keys, types, kinds and field names byte for byte. This file reads them as they were meant.
 
 // KeyOf gives the form in which keys are compared. Keys are one if they differ only by case, spaces, invisible marks,
 // Unicode form, the script of their digits, or a dash between a letter and a digit. So P-104 is p104, but 1-23 is not
@@ -22,7 +19,7 @@ func KeyOf(key string) string {
 	var written []rune
 	for _, r := range norm.NFKC.String(key) {
 		if !unicode.IsSpace(r) && !unicode.In(r, unicode.Cf, unicode.Cc) {
-			written = append(written, unicode.ToUpper(plainRune(r)))
+			written = append(written, unicode.ToUpper(words.PlainRune(r)))
 		}
 	}
 	var kept strings.Builder
@@ -59,7 +56,7 @@ func (v vocabulary) meant(written string) string {
 
 var (
 	knownTypes = vocabularyOf(PatientType, UnitType)
-	knownKinds = vocabularyOf(
+	KnownKinds = vocabularyOf(
 		KindRegister, KindTriage, KindAllergy, KindVitals, KindOrder, KindDose, KindSurgery, KindNote, KindMove,
 		KindDischarge, KindMerge, KindSplit, KindTransfusion, KindBloodReceive, KindBloodHandover, KindBloodReturn,
 		KindBloodDiscard, KindCorrection, KindAcknowledge,
@@ -76,7 +73,7 @@ func Folded(entity event.Entity) bool {
 }
 
 // KindOf gives a kind as it was meant: "Drug Dose" is KindDose. Any other kind is given as it was written.
-func KindOf(written string) string { return knownKinds.meant(written) }
+func KindOf(written string) string { return KnownKinds.meant(written) }
 
 // oddFields are the fields of a body by their plain names, if any is not named as the manual names them.
 type oddFields map[string]gjson.Result
@@ -120,92 +117,12 @@ func mayHaveOddName(body []byte) bool {
 
 // oddField finds a field that is named in another case or with other separators, as "Blood Group" is for blood_group.
 func (r *Record) oddField(name string) gjson.Result {
-	if !r.searched {
+	if !r.Searched {
 		r.odd = oddFieldsOf(r.Body)
-		r.searched = true
+		r.Searched = true
 	}
 	if r.odd == nil {
 		return gjson.Result{}
 	}
 	return r.odd[event.PlainName(name)]
-}
-
-// An Index finds the entities whose chains must be read together: the spellings of one wristband, or the labels of one
-// blood donation. Whoever holds the history adds each entity that it meets. The zero value is ready to use.
-type Index struct {
-	kin map[event.Entity][]event.Entity // by kinship
-	// plain is the entities that are their own kinship and have no kin so far. Nearly all are, and need no list.
-	plain map[event.Entity]struct{}
-	// listed is the others.
-	listed map[event.Entity]bool
-}
-
-// kinship is the same for entities that must be read together, and is false for a type that is never folded.
-func kinship(entity event.Entity) (event.Entity, bool) {
-	switch TypeOf(entity) {
-	case PatientType:
-		return event.Entity{Type: PatientType, Key: KeyOf(entity.Key)}, true
-	case UnitType:
-		return event.Entity{Type: UnitType, Key: labelOf(entity.Key).donation}, true
-	}
-	return entity, false
-}
-
-// AreKin reports whether two entities must be read together.
-func AreKin(a, b event.Entity) bool {
-	if a == b {
-		return true
-	}
-	if TypeOf(a) != TypeOf(b) {
-		return false
-	}
-	x, _ := kinship(a)
-	y, _ := kinship(b)
-	return x == y
-}
-
-// Add takes an entity, any number of times.
-func (x *Index) Add(entity event.Entity) {
-	shared, folded := kinship(entity)
-	if !folded || x.listed[entity] {
-		return
-	}
-	if x.kin == nil {
-		x.kin = map[event.Entity][]event.Entity{}
-		x.plain = map[event.Entity]struct{}{}
-		x.listed = map[event.Entity]bool{}
-	}
-	if entity == shared && x.kin[shared] == nil {
-		x.plain[entity] = struct{}{}
-		return
-	}
-	x.kin[shared] = append(x.of(shared), entity)
-	x.listed[x.kin[shared][0]] = true
-	x.listed[entity] = true
-	delete(x.plain, shared)
-}
-
-func (x *Index) of(shared event.Entity) []event.Entity {
-	if _, alone := x.plain[shared]; alone {
-		return []event.Entity{shared}
-	}
-	return x.kin[shared]
-}
-
-// Kin gives the entities that were added and must be read with one, which need not have been added itself.
-// The caller must not change the result.
-func (x *Index) Kin(entity event.Entity) []event.Entity {
-	shared, _ := kinship(entity)
-	return slices.Clip(x.of(shared))
-}
-
-// Groups gives each set of two or more entities that must be read together.
-func (x *Index) Groups() iter.Seq[[]event.Entity] {
-	return func(yield func([]event.Entity) bool) {
-		for _, group := range x.kin {
-			if len(group) > 1 && !yield(group) {
-				return
-			}
-		}
-	}
 }

@@ -1,9 +1,10 @@
-package clinic
+package record
 
 import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -44,9 +45,13 @@ type Alert struct {
 	Acknowledged bool         `json:"acknowledged"`
 	// Remedy says how to end a dispute, which an acknowledgement does not. It is empty for other alerts.
 	Remedy string `json:"remedy,omitempty"`
+	// Hazard marks a danger to the patient. It counts as acknowledged only once it has a Decision.
+	Hazard   bool      `json:"hazard,omitempty"`
+	Decision *Decision `json:"decision,omitempty"`
 }
 
-var remedies = map[string]string{
+// Remedies says how to end each kind of dispute.
+var Remedies = map[string]string{
 	AlertTriage: "Triage again to settle it.",
 	AlertPlace:  "Record a move or a discharge to settle it.",
 	AlertGroup:  "Record the group under Details to settle it.",
@@ -57,69 +62,73 @@ var remedies = map[string]string{
 	AlertIdentity: "Split the chart, or say that it is one person, to settle it.",
 }
 
-// An inbox collects the alerts of one chart.
-type inbox struct {
-	site   Site
-	entity event.Entity
-	acked  map[string]bool
-	alerts []Alert // without their texts
+// An Inbox collects the alerts of one chart.
+type Inbox struct {
+	Site    Site
+	Entity  event.Entity
+	Acked   map[string]bool
+	decided map[string]*Decision // by alert
+	Alerts  []Alert              // without their texts
 	// texts puts each in words, which costs more than finding it. A long stay can have thousands that are never shown.
 	texts []func() string
-	// cutShort says that the chart has too much for some check to be made in full.
-	cutShort bool
+	// CutShort says that the chart has too much for some check to be made in full.
+	CutShort bool
 }
 
-func (s Site) inbox(entity event.Entity, h history) *inbox {
-	in := &inbox{site: s, entity: entity, acked: map[string]bool{}}
-	for _, r := range h.of(KindAcknowledge) {
-		in.acked[r.Field("alert")] = true
+// NewInbox starts on the alerts of a chart, whose acknowledgements are written on an entity.
+func (s Site) NewInbox(entity event.Entity, h History) *Inbox {
+	in := &Inbox{Site: s, Entity: entity, Acked: map[string]bool{}, decided: decisionsIn(h)}
+	for _, r := range h.Of(KindAcknowledge) {
+		in.Acked[r.Field("alert")] = true
 	}
 	return in
 }
 
-// raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
-func (in *inbox) raise(kind, headline string, records history, say func(*Record) string) *Alert {
-	a := Alert{ID: alertID(kind, records), Kind: kind, Entity: in.entity, Remedy: remedies[kind], Events: make([]event.ID, len(records))}
+// Raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
+func (in *Inbox) Raise(kind, headline string, records History, say func(*Record) string) *Alert {
+	a := Alert{ID: AlertID(kind, records), Kind: kind, Entity: in.Entity, Remedy: Remedies[kind], Events: make([]event.ID, len(records))}
 	for i, r := range records {
 		a.Events[i] = r.ID
 		a.Time = max(a.Time, r.Written())
 	}
-	a.Acknowledged = in.acked[a.ID]
+	a.Acknowledged = in.Acked[a.ID]
 	records = slices.Clone(records)
-	return in.add(a, func() string {
-		words := make([]string, len(records))
+	return in.Add(a, func() string {
+		terms := make([]string, len(records))
 		for i, r := range records {
-			words[i] = joined(" ", say(r), in.site.attribution(r))
+			terms[i] = words.Joined(" ", say(r), in.Site.Attribution(r))
 		}
-		return headline + ": " + joined("; ", words...) + "."
+		return headline + ": " + words.Joined("; ", terms...) + "."
 	})
 }
 
-func alertID(kind string, records history) string {
+// AlertID is the same for every holder of the same records.
+func AlertID(kind string, records History) string {
 	ids := make([]string, len(records))
 	for i, r := range records {
 		ids[i] = r.ID.String()
 	}
 	slices.Sort(ids) // a phone sees its own unstamped write last, and the server may not
-	return kind + ":" + joined("+", ids...)
+	return kind + ":" + words.Joined("+", ids...)
 }
 
-func (in *inbox) add(a Alert, text func() string) *Alert {
-	in.alerts = append(in.alerts, a)
+// Add takes an alert that is complete but for its text.
+func (in *Inbox) Add(a Alert, text func() string) *Alert {
+	in.Alerts = append(in.Alerts, a)
 	in.texts = append(in.texts, text)
-	return &in.alerts[len(in.alerts)-1]
+	return &in.Alerts[len(in.Alerts)-1]
 }
 
-// worded gives the alerts that the site lists, with their texts, and how many it leaves out.
-func (in *inbox) worded() (listed []Alert, more int) {
+// Worded gives the alerts that the site lists, with their texts, and how many it leaves out.
+func (in *Inbox) Worded() (listed []Alert, more int) {
 	listed = []Alert{}
-	for i, picked := range foremost(in.alerts, cmp.Or(in.site.AlertsOfAKind, len(in.alerts))) {
+	for i, picked := range foremost(in.Alerts, cmp.Or(in.Site.AlertsOfAKind, len(in.Alerts))) {
 		if picked {
-			in.alerts[i].Text = in.texts[i]()
-			listed = append(listed, in.alerts[i])
+			in.Alerts[i].Text = in.texts[i]()
+			listed = append(listed, in.Alerts[i])
 		}
 	}
-	return listed, len(in.alerts) - len(listed)
+	return listed, len(in.Alerts) - len(listed)
 }
 
 // foremost marks at most so many alerts of each kind: open ones before those that were acknowledged, and new ones before old.
@@ -145,11 +154,21 @@ func foremost(alerts []Alert, ofAKind int) []bool {
 	return picked
 }
 
-// attribution gives words such as "by phone 41 at 02:56 on 1 Mar".
-func (s Site) attribution(r *Record) string {
+// Attribution gives words such as "by phone 41 at 02:56 on 1 Mar".
+func (s Site) Attribution(r *Record) string {
 	when := "at " + s.clock(r.At())
-	if who := cmp.Or(r.Field("by"), s.author(r.ID)); who != "" {
+	if who := cmp.Or(r.Field("by"), s.AuthorOf(r.ID)); who != "" {
 		return "by " + who + " " + when
 	}
 	return when
+}
+
+// RaiseTooLarge raises a chart that could not be folded in full, if this is one. Acknowledging it would not make the chart right.
+func (in *Inbox) RaiseTooLarge() {
+	if in.CutShort || in.Site.Abridged != nil && in.Site.Abridged.Cut() {
+		alert := Alert{ID: AlertTooLarge, Kind: AlertTooLarge, Entity: in.Entity, Events: []event.ID{}, Remedy: "Read it in an export."}
+		in.Add(alert, func() string {
+			return "This chart is too large to sum up in full. Anything shown of it may be wrong or incomplete."
+		})
+	}
 }

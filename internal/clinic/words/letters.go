@@ -1,4 +1,4 @@
-package clinic
+package words
 
 import (
 	"strings"
@@ -36,11 +36,11 @@ func foldRune(r rune) rune {
 	case 'ァ' <= r && r <= 'ヶ':
 		return r - katakanaToHiragana
 	}
-	return plainRune(r)
+	return PlainRune(r)
 }
 
-// plainRune gives one form to a letter in either case, to a digit of any script, and to every dash.
-func plainRune(r rune) rune {
+// PlainRune gives one form to a letter in either case, to a digit of any script, and to every dash.
+func PlainRune(r rune) rune {
 	switch {
 	case unicode.IsDigit(r):
 		return '0' + digitValue(r)

@@ -1,18 +1,20 @@
-package clinic
+package record
 
-import "lifeboat/internal/model/event"
+import (
+	"lifeboat/internal/model/event"
+)
 
-// strike marks what corrections withdraw.
-func (h history) strike() {
-	struck := h.struck()
+// Strike marks what corrections withdraw.
+func (h History) Strike() {
+	struck := h.Struck()
 	for _, r := range h {
 		r.Struck = struck[r.ID]
 	}
 }
 
-// struck gives the targets of a chart's corrections that are not themselves struck. A correction may come before its
+// Struck gives the targets of a chart's corrections that are not themselves struck. A correction may come before its
 // target. Corrections that only name each other, in a ring, strike nothing.
-func (h history) struck() map[event.ID]bool {
+func (h History) Struck() map[event.ID]bool {
 	targets := map[event.ID]event.ID{}
 	for _, r := range h {
 		if r.Kind == KindCorrection && r.Ref("target") != (event.ID{}) {

@@ -1,4 +1,4 @@
-package clinic
+package record
 
 import (
 	"strings"
@@ -7,8 +7,8 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// mostIndexed is the most fields that are worth a search one by one.
-const mostIndexed = 32
+// MostIndexed is the most fields that are worth a search one by one.
+const MostIndexed = 32
 
 // A fieldIndex is a body's fields, parsed once. Putting a record in words asks for twenty or more, and would
 // otherwise go through the body for each.
@@ -21,16 +21,16 @@ var fieldIndexes = sync.Pool{New: func() any { return &fieldIndex{} }}
 
 // Closely calls read, and meanwhile makes the record's fields quicker to get.
 func (r *Record) Closely(read func()) {
-	if r.index != nil {
+	if r.Index != nil {
 		read()
 		return
 	}
 	x, _ := fieldIndexes.Get().(*fieldIndex)
 	if x.fill(r.Body) {
-		r.index = x
+		r.Index = x
 	}
 	read()
-	r.index = nil
+	r.Index = nil
 	clear(x.names)
 	clear(x.values)
 	fieldIndexes.Put(x)
@@ -44,9 +44,9 @@ func (x *fieldIndex) fill(body []byte) bool {
 	object.ForEach(func(name, value gjson.Result) bool {
 		x.names = append(x.names, name.Str)
 		x.values = append(x.values, value)
-		return len(x.names) <= mostIndexed
+		return len(x.names) <= MostIndexed
 	})
-	return object.IsObject() && len(x.names) <= mostIndexed
+	return object.IsObject() && len(x.names) <= MostIndexed
 }
 
 func (x *fieldIndex) get(path string) gjson.Result {

@@ -1,4 +1,4 @@
-package clinic
+package record
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ const (
 )
 
 // Moment reads a field as a time in Unix milliseconds. A date alone is the start of that day at the site.
-func (r *Record) Moment(path string) (ms int64, ok bool) { return moment(r.get(path), r.zone) }
+func (r *Record) Moment(path string) (ms int64, ok bool) { return MomentOf(r.Get(path), r.Zone) }
 
 // StartOfDay is the first moment in a zone of the date that a time shows. A nil zone is UTC.
 // Where the clocks go forward at midnight, that is one o'clock.
@@ -28,13 +28,14 @@ func StartOfDay(date time.Time, zone *time.Location) time.Time {
 	return start
 }
 
-// isMoment reports whether a value is understood as a time, which does not depend on the zone.
-func isMoment(v gjson.Result) bool {
-	_, ok := moment(v, time.UTC)
+// IsMoment reports whether a value is understood as a time, which does not depend on the zone.
+func IsMoment(v gjson.Result) bool {
+	_, ok := MomentOf(v, time.UTC)
 	return ok
 }
 
-func moment(v gjson.Result, zone *time.Location) (ms int64, ok bool) {
+// MomentOf reads a value as a time in Unix milliseconds.
+func MomentOf(v gjson.Result, zone *time.Location) (ms int64, ok bool) {
 	if v.Type == gjson.String {
 		if t, err := time.Parse(time.RFC3339, v.Str); err == nil {
 			return t.UnixMilli(), true
@@ -43,7 +44,7 @@ func moment(v gjson.Result, zone *time.Location) (ms int64, ok bool) {
 			return StartOfDay(date, zone).UnixMilli(), true
 		}
 	}
-	if n, isNumber := number(v); isNumber {
+	if n, isNumber := NumberOf(v); isNumber {
 		switch {
 		case n < firstSecond || n >= year10000:
 			return 0, false
@@ -57,7 +58,7 @@ func moment(v gjson.Result, zone *time.Location) (ms int64, ok bool) {
 
 // At is when the care was given, which is earlier than Written for a record copied from paper.
 func (r *Record) At() int64 {
-	if at, stated := r.statedTime(); stated {
+	if at, stated := r.StatedTime(); stated {
 		return at
 	}
 	return r.Written()
@@ -75,16 +76,16 @@ func (r *Record) Began() int64 {
 
 // Written is when the record was written: by its author's clock or, where that was plainly wrong, by the server's.
 func (r *Record) Written() int64 {
-	if r.wrongClock {
-		return r.entry.Stamped * 1000
+	if r.WrongClock {
+		return r.Entry.Stamped * 1000
 	}
 	return r.Time
 }
 
-// statedTime is the time of care that the body gives, if any. It is read once, since ordering asks for it often.
-func (r *Record) statedTime() (ms int64, stated bool) {
+// StatedTime is the time of care that the body gives, if any. It is read once, since ordering asks for it often.
+func (r *Record) StatedTime() (ms int64, stated bool) {
 	if !r.atRead {
-		r.at = r.readTime()
+		r.at = r.ReadTime()
 		r.atRead = true
 	}
 	return r.at, r.at != 0
@@ -93,7 +94,8 @@ func (r *Record) statedTime() (ms int64, stated bool) {
 // fhirTimes is where FHIR's resources keep the time of care.
 var fhirTimes = []string{"effectiveDateTime", "effectivePeriod.start", "authoredOn", "performedDateTime", "performedPeriod.start"}
 
-func (r *Record) readTime() int64 {
+// ReadTime parses the time of care that the body gives, or gives zero.
+func (r *Record) ReadTime() int64 {
 	if bytes.Contains(r.Body, []byte(`"at"`)) || r.oddField("at").Exists() { // the first is quicker than parsing
 		if ms, ok := r.Moment("at"); ok {
 			return ms

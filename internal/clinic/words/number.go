@@ -1,27 +1,23 @@
-package clinic
+package words
 
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"unicode"
-
-	"github.com/tidwall/gjson"
 )
 
-// This package matches text by hand, since the regexp package would be a large part of the app's download.
-
 const (
-	digits  = "0123456789"
-	numeral = digits + ".,٫"
+	// Digits are those of the Latin script.
+	Digits  = "0123456789"
+	numeral = Digits + ".,٫"
 )
 
 var toPoint = strings.NewReplacer(",", ".", "٫", ".")
 
-// only reports whether text has no characters but some.
-func only(text, characters string) bool { return strings.Trim(text, characters) == "" }
+// Only reports whether text has no characters but some.
+func Only(text, characters string) bool { return strings.Trim(text, characters) == "" }
 
 // isDecimal reports whether text is digits, with perhaps a sign and one decimal mark.
 func isDecimal(text string) bool {
@@ -29,14 +25,14 @@ func isDecimal(text string) bool {
 		text = text[1:]
 	}
 	whole, fraction, _ := strings.Cut(toPoint.Replace(text), ".")
-	return whole+fraction != "" && only(whole+fraction, digits)
+	return whole+fraction != "" && Only(whole+fraction, Digits)
 }
 
 // twoWays finds a number such as 5.000 or 1,250, which is thousands in some countries and a fraction in others.
 func twoWays(text string) (found string) {
 	for number := range strings.FieldsFuncSeq(text, func(r rune) bool { return !strings.ContainsRune(numeral, r) }) {
 		whole, fraction, _ := strings.Cut(strings.ReplaceAll(number, ",", "."), ".")
-		if len(whole) >= 1 && len(whole) <= 3 && whole[0] != '0' && len(fraction) == 3 && only(whole+fraction, digits) {
+		if len(whole) >= 1 && len(whole) <= 3 && whole[0] != '0' && len(fraction) == 3 && Only(whole+fraction, Digits) {
 			return number
 		}
 	}
@@ -55,11 +51,11 @@ func plainAmount(text string) (number, unit string, ok bool) {
 // ParseNumber reads a number as people type one: in the digits of any script, with a decimal point or a decimal comma.
 // It refuses one that could be read in two ways.
 func ParseNumber(typed string) (float64, error) {
-	plain := strings.TrimSpace(plainDigits(typed))
+	plain := strings.TrimSpace(PlainDigits(typed))
 	if !isDecimal(plain) {
 		return 0, fmt.Errorf("“%s” is not a number", typed)
 	}
-	if doubt := ambiguity(plain); doubt != "" {
+	if doubt := Ambiguity(plain); doubt != "" {
 		return 0, errors.New(doubt + ": write one of those")
 	}
 	n, err := strconv.ParseFloat(toPoint.Replace(plain), 64)
@@ -69,9 +65,9 @@ func ParseNumber(typed string) (float64, error) {
 	return n, nil
 }
 
-// ambiguity says how a number in some text could be misread a thousandfold, or nothing.
-func ambiguity(text string) string {
-	plain := plainDigits(text)
+// Ambiguity says how a number in some text could be misread a thousandfold, or nothing.
+func Ambiguity(text string) string {
+	plain := PlainDigits(text)
 	if !strings.ContainsAny(plain, ".,") { // which is quicker than matching
 		return ""
 	}
@@ -87,8 +83,8 @@ func ambiguity(text string) string {
 	return "“" + found + "” could be read as " + small + " or as " + whole + fraction
 }
 
-// plainDigits puts every script's digits as 0 to 9. It drops the invisible marks that right-to-left keyboards add.
-func plainDigits(text string) string {
+// PlainDigits puts every script's digits as 0 to 9. It drops the invisible marks that right-to-left keyboards add.
+func PlainDigits(text string) string {
 	return strings.Map(func(r rune) rune {
 		switch {
 		case r <= unicode.MaxASCII:
@@ -115,24 +111,9 @@ func digitValue(digit rune) rune {
 	return (digit - first) % 10
 }
 
-// Number reads a field as a number, which may be written as text.
-func (r *Record) Number(path string) (n float64, ok bool) { return number(r.get(path)) }
-
-func number(v gjson.Result) (n float64, ok bool) {
-	if v.Type == gjson.Number && !math.IsInf(v.Num, 0) {
-		return v.Num, true
-	}
-	written := text(v)
-	if written == "" {
-		return 0, false
-	}
-	n, err := ParseNumber(written)
-	return n, err == nil
-}
-
 // Amount reads an amount such as "0,5 mg". It is not ok unless there is one number, which can be read in only one way.
 func Amount(written string) (value float64, unit string, ok bool) {
-	typed, unit, plain := plainAmount(plainDigits(written))
+	typed, unit, plain := plainAmount(PlainDigits(written))
 	if !plain {
 		return 0, "", false
 	}

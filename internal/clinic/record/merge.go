@@ -1,13 +1,15 @@
-package clinic
+package record
 
-import "cmp"
+import (
+	"cmp"
+)
 
 // Merged gives the two keys of a merge or a split: the one that it is written on, and the one that it leads to. They
 // are equal if it does not name two patients.
 func (r *Record) Merged() (from, into string) {
 	from = r.Key(PatientType)
 	wanted := KeyOf(r.Field("into"))
-	for _, key := range r.patientKeys() {
+	for _, key := range r.PatientKeys() {
 		if key != from && (into == "" || KeyOf(key) == wanted) {
 			into = key
 		}

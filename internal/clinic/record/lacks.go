@@ -1,10 +1,12 @@
-package clinic
+package record
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 	"strconv"
+
+	"lifeboat/internal/clinic/words"
 )
 
 // A Doubt is what the holder of a chart knows of the history that it does not hold.
@@ -24,11 +26,11 @@ func (s Site) Lacks(timeline []*Record, d Doubt) string {
 	if len(missing) == 0 {
 		return cmp.Or(caveat, "Nothing is missing from this chart.")
 	}
-	return joined(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
+	return words.Joined(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
 }
 
 // allergyVerdict vouches for the allergies only if no missing record could add one, or restore one.
-func allergyVerdict(missing history, d Doubt) string {
+func allergyVerdict(missing History, d Doubt) string {
 	doubtful := slices.ContainsFunc(missing, func(r *Record) bool {
 		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
 	})
@@ -50,7 +52,7 @@ func (s Site) caveat(d Doubt) string {
 	case d.Since != 0 && !d.Gaps:
 		here := "Not all records are back from the phones. Allergies, orders, blood and all since " + s.clock(d.Since) +
 			" are here. Earlier doses, vitals, notes, moves and operations may not be."
-		return joined(" ", here, s.caveat(Doubt{Unheard: d.Unheard}))
+		return words.Joined(" ", here, s.caveat(Doubt{Unheard: d.Unheard}))
 	case d.Rebuilding:
 		return "Records are still being gathered from the phones, so this chart may lack anything."
 	case d.Gaps:
@@ -66,25 +68,25 @@ func (s Site) caveat(d Doubt) string {
 }
 
 // listMissing names a single record, and counts several by kind.
-func (s Site) listMissing(missing history) string {
+func (s Site) listMissing(missing History) string {
 	if len(missing) == 1 {
-		return "One " + noun(missing[0].Kind).one + " " + s.attribution(missing[0]) + " is missing."
+		return "One " + Noun(missing[0].Kind).One + " " + s.Attribution(missing[0]) + " is missing."
 	}
-	counts := map[name]int{}
+	counts := map[KindName]int{}
 	latest := missing[0].Time
 	for _, r := range missing {
-		counts[noun(r.Kind)]++
+		counts[Noun(r.Kind)]++
 		latest = max(latest, r.Time)
 	}
 	var parts []string
-	for _, n := range slices.SortedFunc(maps.Keys(counts), func(a, b name) int { return a.rank - b.rank }) {
+	for _, n := range slices.SortedFunc(maps.Keys(counts), func(a, b KindName) int { return a.rank - b.rank }) {
 		word := n.many
 		if counts[n] == 1 {
-			word = n.one
+			word = n.One
 		}
 		parts = append(parts, strconv.Itoa(counts[n])+" "+word)
 	}
 	last := len(parts) - 1
-	list := joined(" and ", joined(", ", slices.Clone(parts[:last])...), parts[last])
+	list := words.Joined(" and ", words.Joined(", ", slices.Clone(parts[:last])...), parts[last])
 	return list + " are missing, the latest from " + s.clock(latest) + "."
 }

@@ -1,15 +1,34 @@
-package clinic
+package record
 
 import (
 	"bytes"
 	"encoding/json"
+	"math"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
+
+// Number reads a field as a number, which may be written as text.
+func (r *Record) Number(path string) (n float64, ok bool) { return NumberOf(r.Get(path)) }
+
+// NumberOf reads a value as a number, which may be written as text.
+func NumberOf(v gjson.Result) (n float64, ok bool) {
+	if v.Type == gjson.Number && !math.IsInf(v.Num, 0) {
+		return v.Num, true
+	}
+	written := Text(v)
+	if written == "" {
+		return 0, false
+	}
+	n, err := words.ParseNumber(written)
+	return n, err == nil
+}
 
 // A Record is one line of a chart.
 type Record struct {
@@ -24,54 +43,56 @@ type Record struct {
 	Struck   bool            `json:"struck,omitempty"`  // a correction withdrew it
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
 
-	entry      *event.Entry
+	Entry      *event.Entry   `json:"-"`
 	ahead      *event.Place   // where its chain lists it, if that is sooner than its entry says
-	zone       *time.Location // of the times in its line; nil is UTC
-	wrongClock bool           // its author's clock was plainly wrong
-	first      bool           // of its chain
-	leading    bool           // it is among its chain's first, which every fold reads
-	implied    bool           // it is a tag's record, standing in for a registration
+	Zone       *time.Location `json:"-"` // of the times in its line; nil is UTC
+	WrongClock bool           `json:"-"` // its author's clock was plainly wrong
+	First      bool           `json:"-"` // of its chain
+	Leading    bool           `json:"-"` // it is among its chain's first, which every fold reads
+	Implied    bool           `json:"-"` // it is a tag's record, standing in for a registration
 	copied     bool           // its phone's other boots may have been on another device
 	unheard    []event.Term   // those that an undated outside write's server had not heard of
 	boot       int            // the BootOrder of one that is not stamped
 	odd        oddFields      // once searched
-	searched   bool
-	index      *fieldIndex // while it is read Closely
-	refiled    string      // the patient that a split gave it to
-	keyed      string      // its band, once worked out
-	tied       [2]string   // the bands of a merge, once worked out
-	notBefore  int64       // the earliest that a backdated discharge takes effect
+	Searched   bool           `json:"-"`
+	Index      *fieldIndex    `json:"-"` // while it is read Closely
+	Refiled    string         `json:"-"` // the patient that a split gave it to
+	keyed      string         // its band, once worked out
+	tied       [2]string      // the bands of a merge, once worked out
+	NotBefore  int64          `json:"-"` // the earliest that a backdated discharge takes effect
 	atRead     bool
 	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
 
 // NewRecord wraps an entry. It leaves Author and Text empty.
 func NewRecord(e *event.Entry) *Record {
-	r := recordOf(e)
+	r := RecordOf(e)
 	return &r
 }
 
-func recordOf(e *event.Entry) Record {
+// RecordOf is NewRecord, for a caller that allocates many records at once.
+func RecordOf(e *event.Entry) Record {
 	return Record{
 		ID: e.ID, Position: e.Position, Kind: KindOf(e.Kind), Entities: e.Entities, Time: e.Time,
-		Body: e.Body, Missing: e.Body == nil, entry: e,
+		Body: e.Body, Missing: e.Body == nil, Entry: e,
 	}
 }
 
 // Field gives the text at the first of the paths that has any. A path is a field's name, or names joined by dots.
 func (r *Record) Field(paths ...string) string {
 	for _, path := range paths {
-		if s := text(r.get(path)); s != "" {
+		if s := Text(r.Get(path)); s != "" {
 			return s
 		}
 	}
 	return ""
 }
 
-func (r *Record) get(path string) gjson.Result {
+// Get gives the value at a path in the body.
+func (r *Record) Get(path string) gjson.Result {
 	var v gjson.Result
-	if r.index != nil {
-		v = r.index.get(path)
+	if r.Index != nil {
+		v = r.Index.get(path)
 	} else if r.mayHave(path) {
 		v = gjson.GetBytes(r.Body, path)
 	}
@@ -88,10 +109,10 @@ func (r *Record) mayHave(path string) bool {
 }
 
 // WrittenKind is the kind byte for byte.
-func (r *Record) WrittenKind() string { return r.entry.Kind }
+func (r *Record) WrittenKind() string { return r.Entry.Kind }
 
-// text reads any JSON value as words. Of an object it takes what FHIR would display.
-func text(v gjson.Result) string {
+// Text reads any JSON value as words. Of an object it takes what FHIR would display.
+func Text(v gjson.Result) string {
 	switch {
 	case v.IsObject():
 		return scalar(v.Get("text"))
@@ -100,7 +121,7 @@ func text(v gjson.Result) string {
 		for _, item := range v.Array() {
 			parts = append(parts, scalar(item))
 		}
-		return joined(" ", parts...)
+		return words.Joined(" ", parts...)
 	}
 	return scalar(v)
 }
@@ -114,12 +135,13 @@ func scalar(v gjson.Result) string {
 
 // Ref reads a field as the id of another event. It is zero if the field is not one.
 func (r *Record) Ref(path string) event.ID {
-	id, _ := ref(r.get(path))
+	id, _ := RefOf(r.Get(path))
 	return id
 }
 
-func ref(v gjson.Result) (id event.ID, ok bool) {
-	if s := text(v); s == "" || id.UnmarshalText([]byte(s)) != nil {
+// RefOf reads a value as the id of an event.
+func RefOf(v gjson.Result) (id event.ID, ok bool) {
+	if s := Text(v); s == "" || id.UnmarshalText([]byte(s)) != nil {
 		return event.ID{}, false
 	}
 	return id, true
@@ -127,13 +149,14 @@ func ref(v gjson.Result) (id event.ID, ok bool) {
 
 // Key is the key of the first entity of a type that the record counts for, or empty.
 func (r *Record) Key(entityType string) string {
-	if entityType == PatientType && r.refiled != "" {
-		return r.refiled
+	if entityType == PatientType && r.Refiled != "" {
+		return r.Refiled
 	}
-	return r.writtenKey(entityType)
+	return r.WrittenKey(entityType)
 }
 
-func (r *Record) writtenKey(entityType string) string {
+// WrittenKey is the key of the record's first entity of a type, even if a split has moved the record.
+func (r *Record) WrittenKey(entityType string) string {
 	for _, e := range r.Entities {
 		if TypeOf(e) == entityType {
 			return e.Key
@@ -142,5 +165,15 @@ func (r *Record) writtenKey(entityType string) string {
 	return ""
 }
 
-// stands reports whether the record counts towards state.
-func (r *Record) stands() bool { return !r.Struck && !r.Missing && !r.procedureNotDone() }
+// Stands reports whether the record counts towards state.
+func (r *Record) Stands() bool { return !r.Struck && !r.Missing && !r.procedureNotDone() }
+
+// AsWritten gives the start of a value of any form. It is empty only if the value is absent, null or blank.
+func AsWritten(v gjson.Result) string {
+	const most = 80
+	written := strings.TrimSpace(v.String())
+	if utf8.RuneCountInString(written) > most {
+		return string([]rune(written)[:most]) + "…"
+	}
+	return written
+}

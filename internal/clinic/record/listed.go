@@ -1,4 +1,4 @@
-package clinic
+package record
 
 import (
 	"slices"
@@ -12,18 +12,18 @@ func (r *Record) listed() event.Place {
 	switch {
 	case r.ahead != nil:
 		return *r.ahead
-	case r.entry != nil && r.entry.Moved != nil && !r.place().Before(r.entry.Moved.Position):
-		return *r.entry.Moved
+	case r.Entry != nil && r.Entry.Moved != nil && !r.Place().Before(r.Entry.Moved.Position):
+		return *r.Entry.Moved
 	}
-	return event.PlaceAt(r.place())
+	return event.PlaceAt(r.Place())
 }
 
 // noteListing has a chain's records keep their order when it is woven with others. An app is told the order of each
 // chain, but not where each record is among the whole site's.
-func (h history) noteListing() {
+func (h History) noteListing() {
 	var next *Record
 	for _, r := range slices.Backward(h) {
-		if r.Position.Seq == 0 || r.returned() {
+		if r.Position.Seq == 0 || r.Returned() {
 			continue
 		}
 		if next != nil && next.listed().Compare(r.listed()) < 0 {

@@ -1,4 +1,4 @@
-package clinic
+package record
 
 import (
 	"slices"
@@ -6,55 +6,55 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A record that was imported over a lost page is at the end of the history. A chart takes it where it first was.
-
-func (r *Record) place() event.Position {
-	if r.entry == nil {
+// Place is the record's position in history. One that was imported over a lost page has the position that it first had.
+func (r *Record) Place() event.Position {
+	if r.Entry == nil {
 		return r.Position
 	}
-	return r.entry.FirstPlace()
+	return r.Entry.FirstPlace()
 }
 
-func (r *Record) returned() bool { return r.place() != r.Position }
+// Returned reports whether the record was imported over a lost page.
+func (r *Record) Returned() bool { return r.Place() != r.Position }
 
 // inFormerPlaces moves each such record of a chain back, and with it those that were stamped late and had preceded it.
-func (h history) inFormerPlaces() history {
-	if !slices.ContainsFunc(h, (*Record).returned) {
+func (h History) inFormerPlaces() History {
+	if !slices.ContainsFunc(h, (*Record).Returned) {
 		return h
 	}
 	listings := make([]event.Listing, len(h))
 	var stamped []*event.Listing
 	for i, r := range h {
 		if r.Position.Seq != 0 {
-			listings[i] = event.Listing{ID: r.ID, Time: r.entry.Time, Seen: r.entry.Seen, Position: r.Position, First: r.place(), Place: r.listed()}
+			listings[i] = event.Listing{ID: r.ID, Time: r.Entry.Time, Seen: r.Entry.Seen, Position: r.Position, First: r.Place(), Place: r.listed()}
 			stamped = append(stamped, &listings[i])
 		}
 	}
 	event.RestorePlaces(stamped)
-	var moving, others history
+	var moving, others History
 	for i, r := range h {
 		if listings[i].Restored {
 			r.ahead = &listings[i].Place
 		}
-		if r.returned() || listings[i].Restored {
+		if r.Returned() || listings[i].Restored {
 			moving = append(moving, r)
 		} else {
 			others = append(others, r)
 		}
 	}
 	slices.SortStableFunc(moving, func(a, b *Record) int { return a.listed().Compare(b.listed()) })
-	return weave(others, moving)
+	return Weave(others, moving)
 }
 
-// openers finds the entries that may be a chart's first record, which says how the key is spelt, and which ward a
+// Openers finds the entries that may be a chart's first record, which says how the key is spelt, and which ward a
 // patient who was never placed is in. It also finds the leaders.
-type openers struct {
+type Openers struct {
 	earliest event.Position
 	lead     leaders
 }
 
-// has is asked of each of a chain's entries in turn.
-func (o *openers) has(i int, e *event.Entry) bool {
+// Has is asked of each of a chain's entries in turn.
+func (o *Openers) Has(i int, e *event.Entry) bool {
 	leading := o.lead.has(e)
 	former, returned := e.Former()
 	if returned && (o.earliest.Seq == 0 || former.Before(o.earliest)) {
@@ -76,7 +76,7 @@ func (l *leaders) has(e *event.Entry) bool {
 	if l.done || e.Body == nil {
 		return false
 	}
-	_, timed := NewRecord(e).statedTime()
+	_, timed := NewRecord(e).StatedTime()
 	l.found++
 	l.done = !timed || l.found == most
 	return true

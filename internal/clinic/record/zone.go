@@ -1,13 +1,13 @@
-package clinic
+package record
 
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
 )
 
-func inZone(ms int64, zone *time.Location) time.Time {
+// InZone gives a time in Unix milliseconds as a zone's clocks show it. A nil zone is UTC.
+func InZone(ms int64, zone *time.Location) time.Time {
 	return time.UnixMilli(ms).In(cmp.Or(zone, time.UTC))
 }
 
@@ -25,43 +25,29 @@ func MomentsOf(face time.Time, zone *time.Location) (moments []int64) {
 }
 
 // clock gives a time at the site, such as "02:56 on 1 Mar". A sentence may be read days later, so it always has its day.
-func (s Site) clock(ms int64) string { return inZone(ms, s.Zone).Format("15:04 on 2 Jan") }
+func (s Site) clock(ms int64) string { return InZone(ms, s.Zone).Format("15:04 on 2 Jan") }
 
-// date gives a date and a time at the site.
-func (s Site) date(ms int64) string { return inZone(ms, s.Zone).Format("2 Jan 2006 15:04") }
+// Date gives a date and a time at the site.
+func (s Site) Date(ms int64) string { return InZone(ms, s.Zone).Format("2 Jan 2006 15:04") }
 
-// zonedLayout names the zone, since a record's line also goes into exports.
-const zonedLayout = "2 Jan 2006 15:04 MST"
+// ZonedLayout names the zone, since a record's line also goes into exports.
+const ZonedLayout = "2 Jan 2006 15:04 MST"
 
-// period puts a record's start and end in words.
-func (r *Record) period() string {
+// Period puts a record's start and end in words.
+func (r *Record) Period() string {
 	start, started := r.Moment("start")
 	end, ended := r.Moment("end")
-	from := inZone(start, r.zone)
-	to := inZone(end, r.zone)
+	from := InZone(start, r.Zone)
+	to := InZone(end, r.Zone)
 	switch {
 	case started && ended && from.Format("2 Jan 2006 MST") == to.Format("2 Jan 2006 MST"):
 		return "from " + from.Format("2 Jan 2006 15:04") + " to " + to.Format("15:04 MST")
 	case started && ended:
-		return "from " + from.Format(zonedLayout) + " to " + to.Format(zonedLayout)
+		return "from " + from.Format(ZonedLayout) + " to " + to.Format(ZonedLayout)
 	case started:
-		return "started " + from.Format(zonedLayout)
+		return "started " + from.Format(ZonedLayout)
 	case ended:
-		return "ended " + to.Format(zonedLayout)
+		return "ended " + to.Format(ZonedLayout)
 	}
 	return ""
-}
-
-// duration gives words such as "2 h 5 min".
-func duration(d time.Duration) string {
-	whole := int(d.Round(time.Minute) / time.Minute)
-	switch {
-	case whole == 0:
-		return "under a minute"
-	case whole < 60:
-		return strconv.Itoa(whole) + " min"
-	case whole%60 == 0:
-		return strconv.Itoa(whole/60) + " h"
-	}
-	return strconv.Itoa(whole/60) + " h " + strconv.Itoa(whole%60) + " min"
 }

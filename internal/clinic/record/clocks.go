@@ -1,0 +1,107 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/model/event"
+)
+
+// A ClockCheck finds the entries of one chart whose authors' clocks were plainly wrong. One such dose would keep its
+// order from ever falling due, or make the next one due at once. The server's clock could be the wrong one, so it is
+// believed only where another phone's write has agreed with it.
+type ClockCheck struct {
+	first, last *event.Entry // entries whose author and server agreed on the time
+	Fast        []FastEntry
+}
+
+// A FastEntry is dated well after its stamp, in a term whose server is not believed yet.
+type FastEntry struct {
+	ID   event.ID
+	term event.Term
+	time int64
+}
+
+// Detach lets the caller reuse the memory of the entries that it has added.
+func (c *ClockCheck) Detach() {
+	if c.first != nil {
+		c.first = new(*c.first)
+		c.last = new(*c.last)
+	}
+}
+
+// Add takes the chart's next entry. It calls wrong for that entry, or for earlier ones, once their clock is shown wrong.
+func (c *ClockCheck) Add(e *event.Entry, wrong func(event.ID)) {
+	margin := lateAfter.Milliseconds()
+	term := e.FirstPlace().Term
+	lead := e.Time - e.Stamped*1000
+	switch {
+	case term == 0:
+	case lead < -margin:
+		// It may only have waited for a server, unless it is dated before something that its author had seen.
+		if datedBefore(e, c.last) || datedBefore(e, c.first) {
+			wrong(e.ID)
+		}
+	case lead > margin && c.last != nil && c.last.FirstPlace().Term == term:
+		wrong(e.ID)
+	case lead > margin:
+		c.Fast = append(c.Fast, FastEntry{e.ID, term, e.Time})
+	case writtenDuringItsTerm(e):
+		for _, fast := range c.Fast {
+			if fast.term == term && fast.time > e.Time+margin {
+				wrong(fast.ID)
+			}
+		}
+		c.Fast = nil
+		c.last = e
+		if c.first == nil {
+			c.first = e
+		}
+	}
+}
+
+func datedBefore(e, agreed *event.Entry) bool {
+	return agreed != nil && e.Time < agreed.Time-lateAfter.Milliseconds() && e.Saw(agreed)
+}
+
+// writtenDuringItsTerm is false of a backlog, which can agree with a server whose clock is behind.
+func writtenDuringItsTerm(e *event.Entry) bool {
+	return slices.ContainsFunc(e.Seen.All, func(held event.Span) bool { return held.Term == e.FirstPlace().Term })
+}
+
+// WrongClocks gives the records of a chain whose authors' clocks were wrong, even those that were left out of it.
+func (s Site) WrongClocks(entity event.Entity, h History) (wrong map[event.ID]bool) {
+	if s.Abridged != nil {
+		if wrong, abridged := s.Abridged.WrongClocks(entity); abridged {
+			return wrong
+		}
+	}
+	var check ClockCheck
+	wrong = map[event.ID]bool{}
+	for _, r := range h {
+		check.Add(r.Entry, func(id event.ID) { wrong[id] = true })
+	}
+	return wrong
+}
+
+// DatedAhead reports whether the record's time of care is well after both its writing and its stamp.
+func (r *Record) DatedAhead() bool {
+	return r.At() > max(r.Written(), r.Entry.Stamped*1000)+OnTime.Milliseconds()
+}
+
+const (
+	// lateAfter is how long a write may take to reach the server before others should be told of it.
+	lateAfter = 10 * time.Minute
+	// DoseMatters is how long an unseen dose bears on the next one.
+	DoseMatters = 4 * time.Hour
+	// FewLateDoses is how many of a patient's late doses can each have an alert. More share one.
+	FewLateDoses = 3
+	// AndEarlier ends the id of an alert that late doses share.
+	AndEarlier = "+earlier"
+)
+
+// SlowToArrive reports whether the record took so long to reach a server that others may have acted without it.
+func (r *Record) SlowToArrive() bool { return r.Entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
+
+// OnTime is how early a dose may be without a warning, or a quarter of its interval if that is less.
+const OnTime = 30 * time.Minute

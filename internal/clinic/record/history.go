@@ -1,0 +1,109 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A History is the records of one chart, in order.
+type History []*Record
+
+func (s Site) ReadChain(entity event.Entity) (History, error) {
+	entries, err := s.Read(entity)
+	h := make(History, len(entries))
+	records := make([]Record, len(entries))
+	var lead leaders
+	for i := range entries {
+		records[i] = RecordOf(&entries[i])
+		records[i].Zone = s.Zone
+		records[i].Leading = lead.has(&entries[i])
+		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
+		if r := &records[i]; s.Unheard != nil && r.ByOutsider() && !r.dated() {
+			r.unheard = s.Unheard(r.Place().Term)
+		}
+		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
+			records[i].boot = s.BootOrder(entries[i].ID.Boot)
+		}
+		h[i] = &records[i]
+	}
+	h.noteListing()
+	h = h.inFormerPlaces()
+	if len(h) > 0 {
+		h[0].First = true
+	}
+	h.Strike()
+	if wrong := s.WrongClocks(entity, h); len(wrong) > 0 {
+		for _, r := range h {
+			r.WrongClock = wrong[r.ID]
+		}
+	}
+	return h, err
+}
+
+// Of gives the records of some kinds that stand.
+func (h History) Of(kinds ...string) History {
+	found := History{}
+	for _, r := range h {
+		if r.Stands() && slices.Contains(kinds, r.Kind) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// Last gives the final record, or nil.
+func (h History) Last() *Record {
+	if len(h) == 0 {
+		return nil
+	}
+	return h[len(h)-1]
+}
+
+// Weave joins two histories by position, keeping the order within each. A record in both appears once.
+func Weave(a, b History) History {
+	inA := make(map[event.ID]bool, len(a))
+	for _, r := range a {
+		inA[r.ID] = true
+	}
+	out := make(History, 0, len(a)+len(b))
+	for _, r := range b {
+		if inA[r.ID] {
+			continue
+		}
+		for len(a) > 0 && !r.Before(a[0]) {
+			out = append(out, a[0])
+			a = a[1:]
+		}
+		out = append(out, r)
+	}
+	return append(out, a...)
+}
+
+// Before orders as the site's history does, with unstamped writes last, as their one phone wrote them.
+func (r *Record) Before(other *Record) bool {
+	stamped := r.Position.Seq != 0
+	otherStamped := other.Position.Seq != 0
+	switch {
+	case stamped == otherStamped && r.ID.OfBoot() == other.ID.OfBoot() && !r.ByOutsider():
+		return r.ID.Counter < other.ID.Counter
+	case stamped && otherStamped:
+		return r.listed().Compare(other.listed()) < 0
+	case !stamped && !otherStamped:
+		return cmp.Or(cmp.Compare(r.boot, other.boot), cmp.Compare(r.Time, other.Time)) < 0
+	}
+	return stamped
+}
+
+// Values gives the different values that some records have, up to more than any real dispute has.
+func (h History) Values(value func(*Record) string) (values []string) {
+	const most = 64
+	for _, r := range slices.Backward(h) {
+		if v := value(r); len(values) < most && !slices.Contains(values, v) {
+			values = append(values, v)
+		}
+	}
+	slices.Reverse(values)
+	return values
+}

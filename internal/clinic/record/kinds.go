@@ -1,0 +1,43 @@
+package record
+
+// The types of entity that have a clinical state.
+const (
+	PatientType = "patient"
+	UnitType    = "blood_unit"
+)
+
+// The kinds of event that the fold understands. docs/records.md lists their fields.
+const (
+	KindRegister      = "register"
+	KindTriage        = "triage"
+	KindAllergy       = "allergy"
+	KindVitals        = "vitals"
+	KindOrder         = "drug_order"
+	KindDose          = "drug_dose"
+	KindSurgery       = "surgery"
+	KindNote          = "note"
+	KindMove          = "move"
+	KindDischarge     = "discharge"
+	KindMerge         = "merge"
+	KindSplit         = "split"
+	KindTransfusion   = "transfusion"
+	KindBloodReceive  = "blood_receive"
+	KindBloodHandover = "blood_handover"
+	KindBloodReturn   = "blood_return"
+	KindBloodDiscard  = "blood_discard"
+	KindCorrection    = "correction"
+	KindAcknowledge   = "acknowledge"
+)
+
+// EssentialKinds are the kinds that a rebuild fetches first, and that phones keep longest.
+var EssentialKinds = []string{
+	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,
+	KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard,
+	KindMerge, KindSplit, KindMove, KindDischarge, KindCorrection,
+}
+
+// Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.
+func Observation(kind string) bool { return KindOf(kind) == KindVitals || KindOf(kind) == KindNote }
+
+// CustodyKinds are the records that say where a unit is.
+var CustodyKinds = []string{KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard, KindTransfusion}

@@ -1,0 +1,77 @@
+package record
+
+import (
+	"time"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Site is what the fold needs from whoever holds the history. Only Read is required.
+type Site struct {
+	// Read gives an entity's entries in history order, then any writes not yet stamped, with a zero Position.
+	// A nil Body is an entry that is known to be missing.
+	Read func(event.Entity) ([]event.Entry, error)
+	// Kin gives the entities whose chains must be read with one's, as an Index does. Without it, each key stands alone.
+	Kin func(event.Entity) []event.Entity
+	// Staffed reports whether any phone belongs to a ward. The default is that every ward has one.
+	Staffed func(ward string) bool
+	// Author names the phone that wrote an event.
+	Author func(event.ID) string
+	// Ward gives the ward of the phone that wrote an event.
+	Ward func(event.ID) string
+	// Copied reports whether a phone has been on more than one device. The default is that none has.
+	Copied func(event.PhoneID) bool
+	// Unheard gives the lower terms that a term's server had not heard of when it opened that. The default is none.
+	Unheard func(event.Term) []event.Term
+	// WrittenOff is the positions that were given up for lost, though some of their entries may be here.
+	WrittenOff event.Spans
+	// Cleared gives those of them that can hide no entry of a chain. The default is none.
+	Cleared func(event.Entity) event.Spans
+	// Sought gives the other positions that may hide an entry of a chain, and that no reachable phone has. The default is none.
+	Sought func(event.Entity) event.Spans
+	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
+	BootOrder func(boot uint64) int
+	// Zone is the time zone of the times in sentences. The default is UTC.
+	Zone *time.Location
+	// DrugClasses is the site's table for warnings of allergy. The default is DefaultDrugClasses.
+	DrugClasses string
+	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
+	EachLateDose bool
+	// AlertsOfAKind is the most that a chart lists. The default is all.
+	AlertsOfAKind int
+
+	// Doubt says what may be missing from the chains that Read gives.
+	Doubt Doubt
+
+	// The fold itself sets the rest.
+
+	// Abridged says what Read has left out of long chains. It is nil if they are read whole.
+	Abridged Abridgement
+	// OnePatient gives the key of the patient who wears all of some wristbands, or nothing if no one patient does.
+	// It also gives the chains that it read to find out.
+	OnePatient func(keys []string) (key string, read []event.Entity)
+}
+
+// An Abridgement knows what was left out of the chains that were too long to keep in memory.
+type Abridgement interface {
+	// WrongClocks gives a chain's records whose authors' clocks were wrong, if the chain was abridged.
+	WrongClocks(event.Entity) (wrong map[event.ID]bool, abridged bool)
+	// Cut reports whether records that the state rests on were left out.
+	Cut() bool
+}
+
+// AuthorOf names the phone that wrote an event, if the site knows it.
+func (s Site) AuthorOf(id event.ID) string {
+	if s.Author == nil {
+		return ""
+	}
+	return s.Author(id)
+}
+
+// WardOf gives the ward of the phone that wrote an event, if the site knows it.
+func (s Site) WardOf(id event.ID) string {
+	if s.Ward == nil {
+		return ""
+	}
+	return s.Ward(id)
+}
