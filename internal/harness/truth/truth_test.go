@@ -1,0 +1,77 @@
+package truth
+
+import (
+	"encoding/json"
+	"reflect"
+	"regexp"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/harness/knownbug"
+)
+
+func TestEveryAnswerIsRightOrVisiblyInDoubt(t *testing.T) {
+	const sites, storiesOnEach = 8, 40
+	var findings []Finding
+	for site := range uint64(sites) {
+		findings = append(findings, Play(t, Sites(site*storiesOnSite, storiesOnEach)[0], Options{}).Findings...)
+	}
+	knownbug.Expect(t, "N393", len(findings) == 0, "%v", findings)
+}
+
+func TestPlantedFaultsAreCaught(t *testing.T) {
+	stories := Sites(200, 60)[0] // whose site has an outage
+	for _, f := range Play(t, stories, Options{}).Findings {
+		stories = slices.DeleteFunc(stories, func(s Story) bool { return s.Seed == f.Seed })
+	}
+	for _, c := range []struct{ name, view, pattern, replacement, caughtAs string }{
+		{"a discharge is ignored", "write", `"kind":"discharge"`, `"kind":"note"`, "API chart: outcome"},
+		{"a stop is ignored", "write", `"kind":"drug_order",("body":\{[^}]*"stop")`, `"kind":"note",$1`, "API chart: a finished order is offered"},
+		{"the app's board lacks patients", appBoard, `"keys":\["P`, `"keys":["Q`, "app board: rows on the board"},
+		{"the app's chart has an old triage", appChart, `"category":"red"`, `"category":"green"`, "app chart: triage"},
+		{"an app with no server claims to lack nothing", appChart, `"complete":false`, `"complete":true`, "app chart: lacks nothing"},
+		{"the list drops allergies, and raises an alert", apiBoard, `"allergies":\[\{[^\]]*\]`, `"to_sort":[{}]`, "API board: allergies"},
+		{"a dose is due at the wrong time", apiChart, `"due_at":180`, `"due_at":179`, "API chart: when a dose is due: scheduled"},
+		{"the report misses discharges", dailyReport, `"code":"36"`, `"code":"37"`, "daily report: arrivals and outcomes"},
+		{"the export has the wrong outcome", patientsFile, `,home,`, `,left,`, "patients export: outcome"},
+		{"FHIR leaves orders active", fhirFile, `"status":"(stopped|completed)"`, `"status":"active"`, "FHIR export: an order is active"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			pattern := regexp.MustCompile(c.pattern)
+			planted := func(view string, data []byte) []byte {
+				if view != c.view {
+					return data
+				}
+				return pattern.ReplaceAll(data, []byte(c.replacement))
+			}
+			findings := Play(t, stories, Options{fault: planted}).Findings
+			if !slices.ContainsFunc(findings, func(f Finding) bool { return f.Kind() == c.caughtAs }) {
+				t.Errorf("it was not caught as %q; the findings are %v", c.caughtAs, findings)
+			}
+		})
+	}
+}
+
+func TestAFailingStoryShrinksAndReplays(t *testing.T) {
+	triage := regexp.MustCompile(`"kind":"triage"`)
+	options := Options{fault: func(view string, data []byte) []byte {
+		if view != "write" {
+			return data
+		}
+		return triage.ReplaceAll(data, []byte(`"kind":"vitals"`))
+	}}
+	findings := Play(t, Sites(500, 30)[0], options).Findings
+	i := slices.IndexFunc(findings, func(f Finding) bool { return f.Question == "triage" })
+	if i < 0 {
+		t.Fatalf("no story noticed that triages are lost: %v", findings)
+	}
+	shrunk := Shrink(t, Draw(findings[i].Seed), options)
+	var read Story
+	if err := json.Unmarshal([]byte(shrunk.String()), &read); err != nil || !reflect.DeepEqual(read, shrunk) {
+		t.Fatalf("%v was read back as %v: %v", shrunk, read, err)
+	}
+	if again := Play(t, []Story{read}, options).Findings; len(read.Acts) != 2 || len(again) != 1 {
+		t.Errorf("want a registration and a triage that still fail, got %v with %v", read, again)
+	}
+}
