@@ -70,10 +70,6 @@ type Entity struct {
 	Key  string `json:"key"`
 }
 
-// Unlinked is the After of a boot's first event that was imported without its own. With none it would pass for the
-// first write of a disk.
-var Unlinked = ID{Counter: 1}
-
 // An Event is one immutable write.
 type Event struct {
 	ID       ID

@@ -24,7 +24,10 @@ const (
 
 	FirstServerTag     Tag = 128
 	TagFormerPositions Tag = 128 // the positions that the event has had before
-	TagPlace           Tag = 129 // where it is listed, if that is not at its position
+	TagPlace           Tag = 129 // where an import listed it, if that is not at its position
+	TagOvertaken       Tag = 130 // where a later event of its phone was listed when it was stamped
+	TagLinkUnknown     Tag = 131 // the export that it came from did not give its After
+	TagSeenAsWritten   Tag = 132 // its author's Seen, if a server has restated that
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.
@@ -107,13 +110,6 @@ func (f Fields) splitAt(tag Tag) (below, rest Fields) {
 // AppendField adds one field's canonical bytes. The caller keeps the tags in order.
 func AppendField[T string | []byte](b []byte, tag Tag, value T) []byte {
 	return appendBytes(append(b, byte(tag)), value)
-}
-
-// AsWritten returns the event without any server's notes. Its canonical bytes are then exactly those that its author made.
-func (e *Event) AsWritten() *Event {
-	written := *e
-	written.Fields, _ = e.Fields.splitAt(FirstServerTag)
-	return &written
 }
 
 // Numbers appends the numbers in a field's value. Every value that this release defines is a list of uvarints, which the

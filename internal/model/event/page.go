@@ -58,3 +58,17 @@ func CompareSpans(a, b Span) int {
 	}
 	return b.Last().Compare(a.Last())
 }
+
+// LessReturned leaves out of some lost positions each page's stretch whose entries have all been imported since.
+// Part of one is not worth the spans that it would take.
+func (a Spans) LessReturned(returned Spans) (left Spans) {
+	if len(returned) == 0 {
+		return a
+	}
+	for piece := range a.ByPage() {
+		if !returned.Covers(piece) {
+			left = left.Extend(piece)
+		}
+	}
+	return left
+}

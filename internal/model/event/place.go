@@ -8,7 +8,9 @@ import (
 // A Place is where an entry goes in history: at a position, or just before the entry that is there.
 type Place struct {
 	Position Position
-	Rank     uint64 // among the events moved before that entry: the depth of the boot, then the counter
+	// Ahead is zero at the position itself. An import fits records in before it, and those with more go first.
+	Ahead uint64
+	Rank  uint64 // among the events moved before the one that is there: the depth of the boot, then the counter
 }
 
 // PlaceAt is that of an entry which goes by its position.
@@ -16,8 +18,10 @@ func PlaceAt(at Position) Place { return Place{Position: at, Rank: math.MaxUint6
 
 // Compare orders places.
 func (p Place) Compare(q Place) int {
-	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(p.Rank, q.Rank))
+	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(q.Ahead, p.Ahead), cmp.Compare(p.Rank, q.Rank))
 }
 
 // JustBefore is a place with no other between it and this one.
-func (p Place) JustBefore() Place { return Place{Position: p.Position, Rank: max(p.Rank, 1) - 1} }
+func (p Place) JustBefore() Place {
+	return Place{Position: p.Position, Ahead: p.Ahead, Rank: max(p.Rank, 1) - 1}
+}

@@ -9,7 +9,7 @@ const SeenTerms = 8
 // An author's own earlier events are always taken as seen.
 //
 // An outside system is shown nothing. In its event, Essential is how far its server knew each term to have come.
-// If it was accepted from review, All is the void position that it had had.
+// If release 0.6.0 accepted it from review, All is the void position that it had had.
 type Seen struct {
 	All       Spans // it held every entry of those entities at these positions
 	Essential Spans // and, at these further positions, every entry of an essential kind
@@ -55,17 +55,17 @@ func (e *Entry) Postdates(other *Entry) bool {
 	if e.ID.Phone != 0 {
 		return other.wasAt(e.Seen.reaches)
 	}
-	// An outside write names every position that its server knew of. After an import, those say nothing of others in their term.
+	// An outside write names every position that its server knew of, so one that it leaves out was not known.
 	return other.wasAt(e.Seen.has) && !slices.ContainsFunc(e.SeenAgain, func(s Seen) bool { return !other.wasAt(s.has) })
 }
 
-// wasAt is hasStamp, with a void stamp too.
+// wasAt reports whether any position that the event has held matches, including one that VoidStamp gives.
 func (e *Entry) wasAt(such func(Position) bool) bool {
 	void, had := e.VoidStamp()
 	return e.hasStamp(such) || had && such(void)
 }
 
-// VoidStamp is where a revoked server had stamped an outside write, if that has been accepted since.
+// VoidStamp is where a revoked server had stamped an outside write, if release 0.6.0 accepted that from review.
 func (e *Event) VoidStamp() (at Position, had bool) {
 	if e.ID.Phone != 0 || len(e.Seen.All) != 1 || len(e.Seen.Essential) == 0 {
 		return at, false
@@ -74,7 +74,7 @@ func (e *Event) VoidStamp() (at Position, had bool) {
 	return at, at == e.Seen.Essential[len(e.Seen.Essential)-1].Last()
 }
 
+// hasStamp reports whether the entry's position matches, or one of its later stamps or former positions.
 func (e *Entry) hasStamp(such func(Position) bool) bool {
-	former, had := e.Former()
-	return such(e.Position) || had && such(former) || slices.ContainsFunc(e.Again, such)
+	return such(e.Position) || slices.ContainsFunc(e.Again, such) || slices.ContainsFunc(e.FormerPositions(), such)
 }
