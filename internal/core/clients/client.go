@@ -39,6 +39,7 @@ type Client struct {
 
 	Counted    bool      // it has reported under this server's fence, after which no other server can release it
 	Heard      bool      // it has also handed over the outbox that it had then
+	Owes       bool      // it carries writes of other phones that the server lacks
 	Current    clock.Now // the last time at which it had no writes left to hand over
 	Unreadable int       // how many writes of its outbox it cannot read
 
@@ -56,6 +57,9 @@ func (h *Client) NoteContact(present int64, mono time.Duration) {
 	h.Contact = present
 	h.contactMono = mono
 }
+
+// HandedOver reports whether the server has had all that the phone is known to hold: its own writes, and those of others.
+func (h *Client) HandedOver() bool { return h.Heard && !h.Owes }
 
 // Of is the client that the planner knows as a holder.
 func Of(h *planner.Holder) *Client { return h.Owner.(*Client) }

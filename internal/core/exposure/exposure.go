@@ -65,6 +65,9 @@ type Exposure struct {
 	WorstWard string `json:"worst_ward"`
 	// Away is lost if only the phones that are connected now outlive the server.
 	Away int `json:"away"`
+	// Listening is the connected phones that could be hubs, and Hubs those of them that another phone has reached.
+	Listening int `json:"listening"`
+	Hubs      int `json:"hubs"`
 	// Uncounted is the phones whose copies are left out: not heard since the server started, or for too long.
 	Uncounted int   `json:"uncounted"`
 	Ages      []Age `json:"ages"`

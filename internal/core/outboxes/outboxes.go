@@ -139,12 +139,12 @@ func (b *Outboxes) Owed() (writes int) {
 }
 
 // Coming reports whether the site is waiting for any outbox.
-func (b *Outboxes) Coming() bool { return slices.ContainsFunc(b.queue, b.coming) }
+func (b *Outboxes) Coming() bool { return slices.ContainsFunc(b.queue, b.Awaited) }
 
 // UnplacedComing leaves out the outboxes whose writes are all in pages, such as weeks of photos that had no room.
 // A chart that lacks one of those knows it from the page.
 func (b *Outboxes) UnplacedComing() bool {
-	return slices.ContainsFunc(b.queue, func(c *clients.Session) bool { return !b.outboxes.Of(c).placed && b.coming(c) })
+	return slices.ContainsFunc(b.queue, func(c *clients.Session) bool { return !b.outboxes.Of(c).placed && b.Awaited(c) })
 }
 
 // BacklogComing reports whether the site is waiting for outboxes, and some ordinary backlog is within reach.
@@ -154,7 +154,8 @@ func (b *Outboxes) BacklogComing() bool {
 	})
 }
 
-func (b *Outboxes) coming(c *clients.Session) bool {
+// Awaited reports whether the site is waiting for one session's outbox.
+func (b *Outboxes) Awaited(c *clients.Session) bool {
 	o := b.outboxes.Of(c)
 	if o.owed == 0 && !o.leftOut || c.Client.Heard || c.Stalled {
 		return false

@@ -45,14 +45,16 @@ type link struct {
 	heldSent   string // on a mirror, the key of the last held event that has been sent
 	transfers
 
-	ack       *wire.Ack // of the runs that have come since the last
-	ackDue    bool      // the ack must go now, and not wait to share a turn with another message
-	reportDue bool
-	reported  []byte             // the encoded inventory of the last report; nil if the next must have one
-	remnants  []runstore.Remnant // as they were last listed
-	syncing   bool
-	asking    asking
-	echo      echo
+	ack         *wire.Ack // of the runs that have come since the last
+	ackDue      bool      // the ack must go now, and not wait to share a turn with another message
+	reportDue   bool
+	reported    []byte             // the encoded inventory of the last report; nil if the next must have one
+	remnants    []runstore.Remnant // as they were last listed
+	carriedTold int                // the version of the carried writes that the server was last told of, or zero
+	listening   wire.Listening     // as it was last sent
+	syncing     bool
+	asking      asking
+	echo        echo
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -203,6 +205,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.unanswered = 0
 	l.syncing = false
 	l.reportDue = true
+	p.reportCarried() // ahead of the report, on which the phone may be taken as heard
 	p.report(now)
 	return nil
 }
@@ -225,6 +228,14 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onAskDirectory(now, m)
 	case *wire.AskOutbox:
 		p.onAskOutbox(now, m)
+	case *wire.AskCarried:
+		return p.onAskCarried(now, m)
+	case *wire.DropCarried:
+		return p.onDropCarried(m)
+	case *wire.Hubs:
+		p.mesh.Listed(m)
+	case *wire.TryHub:
+		p.mesh.Try(m.Hub)
 	case *wire.Read:
 		p.onRead(now, m)
 	case *wire.Chunk:

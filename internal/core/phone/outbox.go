@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
@@ -27,6 +29,7 @@ type Pending struct {
 	State     event.State
 	Position  event.Position
 	Reason    string // why it was set aside
+	Copied    bool   // other phones hold it too
 	Dismissed bool   // see Phone.Dismiss
 }
 
@@ -92,6 +95,9 @@ type outbox struct {
 	stampedBytes int64   // of the other writes that have a receipt
 	unread       []error // one for each write that the disk could not read at boot
 
+	// ids names the writes that are not refused, and largeIDs those of them that travel apart between phones.
+	ids, largeIDs stretch.Ranges
+
 	batchHead *pending // the first write of the last batch that was asked for
 	batchLen  int
 }
@@ -147,6 +153,12 @@ func (o *outbox) load(key string, number uint64) {
 func (o *outbox) track(w *pending) {
 	o.writes.add(w)
 	o.byID[w.Event.ID] = w
+	if w.State != event.Refused {
+		o.ids.Add(w.Event.ID)
+		if len(w.Event.Body) >= mesh.LargeBody {
+			o.largeIDs.Add(w.Event.ID)
+		}
+	}
 	if w.State == event.Local {
 		o.queue = append(o.queue, w)
 	}
@@ -273,7 +285,18 @@ func (o *outbox) forget(w *pending) {
 	o.waiting -= w.waiting
 	o.stampedBytes -= w.stampedBytes
 	delete(o.byID, w.Event.ID)
+	o.stopCopying(w.Event.ID)
 	delete(o.byForm, w.form)
+}
+
+// stopCopying notes that a write is safe or refused, and so is no longer offered to other phones.
+func (o *outbox) stopCopying(id event.ID) {
+	o.ids.Remove(id)
+	o.largeIDs.Remove(id)
+}
+
+func (o *outbox) isLocal(id event.ID) bool {
+	return o.byID[id] != nil && o.byID[id].State == event.Local
 }
 
 // stamped is the positions of the writes that have a receipt.
@@ -283,7 +306,9 @@ func (o *outbox) stamped() event.Spans { return o.writes.positions() }
 func (p *Phone) Outbox() []Pending {
 	out := make([]Pending, 0, p.outbox.writes.len())
 	for w := range p.outbox.writes.all() {
-		out = append(out, w.Pending)
+		one := w.Pending
+		one.Copied = p.mesh.Copied().Has(one.Event.ID)
+		out = append(out, one)
 	}
 	return out
 }

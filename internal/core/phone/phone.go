@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/core/carry"
+	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
@@ -59,6 +61,7 @@ type Config struct {
 // Output is what the host must do, once the store has been synced.
 type Output struct {
 	Send    [][]byte
+	Peers   mesh.Output
 	Notices []Notice
 	Charts  []Chart
 	// Warnings are for the log: what the phone could not read, and copies that it had to give up.
@@ -89,6 +92,9 @@ type Phone struct {
 	directory   *directory.Store
 	checkpoints *checkpoint.Store
 	outbox      *outbox
+	mesh        *mesh.Mesh
+	carried     *carry.Store
+	lockedAt    int64 // when the carried writes were last looked over for old ones, by the wall clock
 	charts      *charts
 	remnants    remnants
 	recall      recall
@@ -154,6 +160,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
 	p.outbox = openOutbox(st, next)
 	p.outbox.allowForUnread()
+	p.carried = carry.Open(st)
 	p.charts = openCharts(st)
 	p.remnants = openRemnants(st)
 	for _, err := range p.outbox.unread {
@@ -181,13 +188,15 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		p.disownLastBoot()
 	}
 	p.withholdExcluded()
+	p.openMesh()
 	return p, nil
 }
 
-// neededAtBoot picks the records without which a phone must not start. Runs, shares and the directory are read when
-// they are wanted, and a server sends a checkpoint again. For the outbox, see Config.LeaveUnreadableWrites.
+// neededAtBoot picks the records without which a phone must not start. Runs, shares, carried writes and the directory
+// are read when they are wanted, and a server sends a checkpoint again. For the outbox, see Config.LeaveUnreadableWrites.
 func neededAtBoot(key string) bool {
-	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
+	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !carry.IsKey(key) &&
+		!strings.HasPrefix(key, outboxPrefix)
 }
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.
@@ -215,6 +224,8 @@ func (p *Phone) Drain(now clock.Now) Output {
 	p.noteDrain()
 	p.reread(now)
 	p.sweepShares(now)
+	p.drainMesh(now)
+	p.tendCarried(now)
 	p.keepToBudget(now)
 	p.purge(now)
 	p.watchClock(now)
@@ -222,7 +233,9 @@ func (p *Phone) Drain(now clock.Now) Output {
 		if l.ackDue {
 			p.acknowledge()
 		}
+		p.reportCarried()
 		p.report(now)
+		p.reportListening()
 		p.submit()
 		if len(p.out.Send) > 0 {
 			p.acknowledge()

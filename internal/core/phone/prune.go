@@ -114,7 +114,7 @@ func (p *Phone) keepToBudget(now clock.Now) {
 // half the space, essential bodies another quarter, and indexes the rest.
 func (p *Phone) makeRoom(incoming int64) {
 	p.fitDirectory()
-	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - incoming
+	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - p.carried.Bytes() - incoming
 	p.pruning.overfull = false
 	if p.runStore.Bytes() <= room {
 		return

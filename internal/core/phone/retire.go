@@ -35,7 +35,7 @@ func (p *Phone) retire(released event.Spans) {
 	held := p.runStore.Holdings().Index.Union(p.shares.Holdings().Spans())
 	archived := p.outbox.stamped().Intersect(p.roster.Archived())
 	unsafe := p.outbox.writes.len() - archived.Len() - len(p.outbox.dismissed()) + len(p.outbox.unread)
-	unsafe += len(p.excluded().Marks)
+	unsafe += len(p.excluded().Marks) + len(p.carried.IDs())
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return
 	}

@@ -16,11 +16,14 @@ type Status struct {
 	Online     bool // a server of the site has admitted it
 	Syncing    bool
 	Busy       bool // a transfer or a write is under way
+	Copying    bool // it is waiting for another phone, or has something to pass on to one
 	Rebuilding bool // so the server last said
 	NoRoom     bool // the disk takes nothing more
 	Term       event.Term
 	// The outbox, by state.
 	Local, Stamped, SetAside int
+	Copied                   int    // those of the outbox that other phones hold too
+	Carried                  int    // the writes that it holds for other phones
 	Phones                   int    // enrolled and not revoked
 	AsOf                     int64  // the server's time at the last complete sync, in Unix milliseconds
 	Standing                 string // the site's, at that time
@@ -34,6 +37,10 @@ func (p *Phone) Status() Status {
 		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
 		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.faults.lines),
 	}
+	s.Bytes += p.carried.Bytes()
+	s.Copied = p.mesh.Copied().Intersect(p.outbox.ids).Len()
+	s.Carried = p.carried.IDs().Len()
+	s.Copying = p.mesh.Busy()
 	s.NoRoom = p.durability.noRoom
 	if l := p.link; l != nil && l.welcomed {
 		s.Online = true

@@ -158,6 +158,7 @@ func (p *Phone) onSetAside(m *wire.SetAside) {
 	if w := p.outbox.byID[event.ID{Phone: p.outbox.next.Phone, Boot: m.Boot, Counter: m.Counter}]; w != nil && w.sent && m.Reason != "" {
 		w.State = event.Refused
 		w.Reason = m.Reason
+		p.outbox.stopCopying(w.Event.ID)
 		p.answered(w)
 		p.out.Notices = append(p.out.Notices, w.notice())
 	}

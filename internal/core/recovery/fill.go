@@ -50,6 +50,9 @@ func (f *Filler) add(at event.Position, o offer) {
 	f.offers[at.Page()][at] = o
 }
 
+// Refuted reports whether a copy that was offered for a hole has proved to differ from what was stamped there.
+func (f *Filler) Refuted(at event.Position) bool { return f.refuted[at] }
+
 // Busy reports whether any hole may yet be filled.
 func (f *Filler) Busy() bool { return f.secondsDue || f.busy || len(f.offers) > 0 }
 

@@ -29,6 +29,8 @@ type Status struct {
 	HeldActs  int      `json:"held_acts"`  // acts of revoked servers, to be made again or dismissed
 	Damage    []string `json:"damage"`
 	Closed    bool     `json:"closed"` // the mission is, and its phones erase themselves
+	// FromHolders counts the writes that have come, since the server started, from phones that carried them for their authors.
+	FromHolders int `json:"from_holders"`
 	// Checkpoint is the newest from before this server started, or nil.
 	Checkpoint *checkpoints.Standing `json:"checkpoint"`
 	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.
@@ -60,6 +62,8 @@ type PhoneStatus struct {
 	LastContact time.Time `json:"last_contact,omitzero"` // with this server, since it started
 	// LastContactBefore is with an earlier server, by the newest checkpoint that a phone has brought.
 	LastContactBefore time.Time `json:"last_contact_before,omitzero"`
+	// KnownUntil is the time of an unheard phone's newest write that its holders have brought. It may have written since.
+	KnownUntil time.Time `json:"known_until,omitzero"`
 }
 
 // A Mirror is a connected spare or copy.
@@ -111,7 +115,7 @@ func PhoneOf(m roster.Member, h *clients.Client) PhoneStatus {
 	p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff, Retiring: m.Retiring && !m.Revoked, Retired: m.Retired}
 	if h != nil {
 		p.Online = h.Ready
-		p.Heard = h.Heard
+		p.Heard = h.HandedOver()
 		p.Slow = h.Slow()
 		p.NoRoom = h.Session != nil && h.Session.NoRoom
 		p.LastContact = time.UnixMilli(h.Contact).UTC()

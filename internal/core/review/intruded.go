@@ -21,7 +21,7 @@ func (q *Queue) Intruded() (ids []event.ID) {
 		}
 		untrusted := m.Untrusted(h.Extent)
 		for _, id := range h.Ledger.FirstStampedIn(m.Phone, untrusted) {
-			if !h.Roster.Reviewed()[id] && h.HasEvent(id) && !q.knownBefore(id, untrusted) {
+			if !h.Roster.Reviewed()[id] && !m.Written.Has(id) && h.HasEvent(id) && !q.knownBefore(id, untrusted) {
 				ids = append(ids, id)
 			}
 		}

@@ -60,7 +60,7 @@ func (r *RollCall) callLines(roll *Result, revenant func(roster.Member) bool) {
 	lapsed := 0
 	for _, m := range r.history.Roster.Members() {
 		h := r.clients.Line(m.Line)
-		reported := h != nil && h.Heard
+		reported := h != nil && h.HandedOver()
 		if reported && h.Unreadable > 0 {
 			roll.excuse("any writes that phone %s cannot read from its disk; restart it, and see its log", m.Label)
 		}

@@ -39,6 +39,8 @@ func (t carrier) Start(m *transfer.Medium, kind transfer.Kind) time.Duration {
 func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
 	u := uploadOf(abandoned)
 	switch {
+	case u.carried != nil:
+		t.s.writes.holders.Reset(u.session)
 	case u.isHistory() && cut:
 		t.s.rebuild.planner.Done(u.piece, planner.Cut)
 	case u.isHistory():

@@ -22,7 +22,7 @@ func (s *Server) chartSource(site Standing) charts.Source {
 
 // heardEnough reports whether the roll call has had its chance, and the outboxes that it brought have come.
 func (s *Server) heardEnough() bool {
-	return s.reads.chartGates.Complete.Passes(s.terms.Open(), func() bool { return s.roll.Over() && !s.writes.outboxes.UnplacedComing() })
+	return s.reads.chartGates.Complete.Passes(s.terms.Open(), func() bool { return s.roll.Over() && !s.unplacedComing() })
 }
 
 // holdingBack reports whether entries are kept out of charts and exports because their place is not known yet. That

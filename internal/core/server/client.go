@@ -137,6 +137,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 		stamped = m.Stamped
 	}
 	h.Outbox = stamped
+	s.writes.holders.Reported(c)
 	s.history.ExtendOnClaim(stamped)
 	s.writes.receipts.Declare(c, stamped)
 	s.writes.replicator.NoteBacklog(stamped, s.working)

@@ -201,7 +201,7 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 // heardThoseAwake reports whether the phones that are awake have answered, and their outboxes have come. An early chart
 // claims nothing of the others.
 func (s *Server) heardThoseAwake() bool {
-	return s.reads.chartGates.Early.Passes(s.terms.Open(), func() bool { return s.awakeHaveAnswered() && !s.writes.outboxes.UnplacedComing() })
+	return s.reads.chartGates.Early.Passes(s.terms.Open(), func() bool { return s.awakeHaveAnswered() && !s.unplacedComing() })
 }
 
 // awakeHaveAnswered does not wait for the roll call, which at night takes a whole sync period.

@@ -38,5 +38,7 @@ func (s *Server) Exposure() Exposure {
 		}
 		facts.Phones = append(facts.Phones, phone)
 	}
-	return exposure.Of(facts)
+	exposed := exposure.Of(facts)
+	exposed.Listening, exposed.Hubs = s.members.hubs.Count()
+	return exposed
 }

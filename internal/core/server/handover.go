@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/hex"
 	"errors"
 	"math"
 
@@ -23,8 +24,8 @@ var ErrExcluded = errors.New("a server's revocation excludes it")
 
 // publishHandoverKey is for the start of a term, so that the key reaches phones with their welcome.
 func (s *Server) publishHandoverKey() {
-	if s.cfg.HandoverKey != "" && s.roster.Setting(roster.SettingHandoverKey) == "" {
-		key := roster.Setting{Name: roster.SettingHandoverKey, Value: s.cfg.HandoverKey, Default: true}
+	if s.cfg.HandoverKey != nil && s.roster.Setting(roster.SettingHandoverKey) == "" {
+		key := roster.Setting{Name: roster.SettingHandoverKey, Value: hex.EncodeToString(s.cfg.HandoverKey.PublicKey().Bytes()), Default: true}
 		_ = s.terms.Record(roster.Change{Set: &key}) // the term is open, so it cannot fail
 	}
 }
@@ -37,11 +38,16 @@ func (s *Server) ReceiveRoster(key trust.Key, pieces []roster.Piece) (roster.Mem
 	return s.sender(key)
 }
 
-func (s *Server) sender(key trust.Key) (roster.Member, error) {
-	member, ok := s.roster.Member(roster.IDOf(key))
-	if !ok {
-		member, ok = s.roster.Disowned(roster.IDOf(key))
+// everEnrolled finds an enrolment, even one that a server's revocation has made void.
+func (s *Server) everEnrolled(phone event.PhoneID) (roster.Member, bool) {
+	if member, ok := s.roster.Member(phone); ok {
+		return member, member.Phone == phone
 	}
+	return s.roster.Disowned(phone)
+}
+
+func (s *Server) sender(key trust.Key) (roster.Member, error) {
+	member, ok := s.everEnrolled(roster.IDOf(key))
 	if !ok || member.Key != key {
 		return member, errors.New("the phone that saved that file is not enrolled at this site")
 	}

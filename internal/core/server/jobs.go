@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/guidance"
+	"lifeboat/internal/core/holders"
 	"lifeboat/internal/core/keeping"
 	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/recovery"
@@ -42,6 +43,8 @@ func (s *Server) onResult(result any) {
 	case *sequencer.Batch:
 		s.writes.intake.Unpacked(r)
 		s.takeBatches(r.From)
+	case holders.Delivery:
+		s.onDelivery(r)
 	case guidance.Pressed:
 		s.directory.publisher.Finish(r, s.now.Mono)
 	case guidance.Compared:

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 // Revoke shuts a phone out for good. It may still hand over sealed history, and its writes are held for review.
@@ -30,7 +31,10 @@ func (s *Server) Revoke(name string) error {
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	s.Commit() // so that the revocation lists all that is stamped
 	change := s.members.desk.Revocation(phone)
-	s.makeRoom(len(change.Stamped.Append(nil)))
+	if m, _ := s.roster.Member(phone); !m.Revoked { // a held revocation has shut it out already
+		change.Written = s.writtenBy(phone)
+	}
+	s.makeRoom(len(pack.Encode(change)))
 	return change
 }
 

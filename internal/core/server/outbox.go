@@ -26,7 +26,10 @@ func (s *Server) onWaiting(c *session, m *wire.Waiting) {
 
 // askOutbox asks for a batch of one kind, and returns the airtime of the request.
 func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration {
-	if !s.writes.outboxes.Any() || s.writes.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
+	if !s.writes.outboxes.Any() && !s.writes.holders.Any() {
+		return 0
+	}
+	if s.writes.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
 		return 0
 	}
 	turn := outboxes.Turn{
@@ -34,6 +37,9 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 		OnMedium:      func(h *client) bool { return s.mediumOf(h) == m },
 		HistoryComing: sync.OnceValue(func() bool { return s.rebuild.planner.Busy() || s.ledger.Behind() }),
 		TailComing:    sync.OnceValue(s.tailComing),
+	}
+	if airtime := s.askHolder(turn); airtime > 0 {
+		return airtime
 	}
 	c := s.writes.outboxes.Next(turn)
 	if c == nil {
@@ -49,4 +55,9 @@ func (s *Server) tailComing() bool {
 	return s.rebuild.planner.Stage() == planner.Tail || slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
 		return term.Term != s.terms.Open() && s.ledger.Absorbing(term.Last().Page())
 	})
+}
+
+// unplacedComing reports whether the site is waiting for writes that no page would show a chart to lack.
+func (s *Server) unplacedComing() bool {
+	return s.writes.outboxes.UnplacedComing() || s.writes.holders.NewsComing()
 }

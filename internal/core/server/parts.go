@@ -12,6 +12,8 @@ import (
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/holders"
+	"lifeboat/internal/core/hubs"
 	"lifeboat/internal/core/hush"
 	"lifeboat/internal/core/keeping"
 	"lifeboat/internal/core/ledger"
@@ -68,6 +70,7 @@ type memberParts struct {
 	slips       *admission.Slips
 	founding    *admission.Founding
 	desk        *acts.Desk
+	hubs        *hubs.List
 	retirements acts.Retirements
 	found       acts.Found
 	endsDue     time.Duration // when lost ends are next looked for
@@ -85,6 +88,7 @@ type airParts struct {
 // writeParts take a write from its phone's outbox until it is safe, in this order.
 type writeParts struct {
 	outboxes   *outboxes.Outboxes
+	holders    *holders.Books
 	intake     sequencer.Intake
 	sequencer  *sequencer.Sequencer
 	receipts   *replication.Receipts
@@ -164,6 +168,7 @@ func (s *Server) loadMembers() {
 	m.clones = admission.NewClones(s.store)
 	m.slips = admission.NewSlips(s.store, s.roster, s.cfg.Random)
 	m.founding = admission.LoadFounding(s.store, s.roster, s.clients, m.slips, s.cfg.New, s.cfg.Disk)
+	m.hubs = hubs.New(s.clients)
 	m.desk = acts.NewDesk(s.clock, s.history, s.clients, s.terms)
 }
 
@@ -188,6 +193,7 @@ func (s *Server) loadAir() {
 func (s *Server) loadWrites() {
 	w := &s.writes
 	w.outboxes = outboxes.New(s.clock, s.history, s.began)
+	w.holders = holders.New(s.clock, s.history)
 	w.sequencer = sequencer.New(s.clock, s.history, s.cfg.Essential)
 	w.replicator = replication.New(s.clock, s.history, s.clients, s.air.lanes, s.air.sealer, s.air.transfers)
 	w.receipts = replication.NewReceipts(w.replicator)

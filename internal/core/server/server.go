@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -47,8 +48,8 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
-	// HandoverKey goes on a roster that has none, so that phones can save files for the site's servers.
-	HandoverKey string
+	// HandoverKey opens what phones lock for the site's servers. Its public half goes on a roster that has none.
+	HandoverKey *ecdh.PrivateKey
 	Rehearsal   *Rehearsal // set only for the blank server of one
 	// DirectoryKey locks the parts of the directory that name patients.
 	DirectoryKey directory.Key
@@ -140,6 +141,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	if s.terms.Open() != 0 {
 		s.reviewKeepers()
 		s.tendRoster()
+		s.tendHolders()
 		s.fill()
 		s.salvage()
 		s.consult()

@@ -104,6 +104,10 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		c.Remnants = m.Kept
 	case *wire.Submit:
 		return s.onSubmit(c, m, false)
+	case *wire.Carrying:
+		return s.writes.holders.Listed(c, m, s.afterRebuild())
+	case *wire.Listening:
+		return s.members.hubs.Heard(c, m)
 	case *wire.Voids:
 		s.takeVoids(c, m)
 	case *wire.Waiting:
@@ -177,6 +181,7 @@ func (s *Server) forget(c *session) {
 func (s *Server) resetSession(c *session) {
 	c.LeaveTerm()
 	s.writes.outboxes.Reset(c)
+	s.writes.holders.Reset(c)
 	s.writes.intake.Reset(c)
 	s.air.lanes.Reset(c)
 	s.reads.chartRequests.Reset(c)

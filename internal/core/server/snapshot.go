@@ -22,7 +22,7 @@ func (s *Server) absentees() (absent []report.Absentee) {
 			contact, pages := s.checkpoints.LastContact(m.Line)
 			absent = append(absent, report.Absentee{Member: m, Contact: contact, Whole: pages})
 		} else if !h.Ready {
-			absent = append(absent, report.Absentee{Member: m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.Heard, Whole: h.Holdings.Whole})
+			absent = append(absent, report.Absentee{Member: m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.HandedOver(), Whole: h.Holdings.Whole})
 		}
 	}
 	return absent

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"lifeboat/internal/core/report"
 )
 
@@ -20,6 +22,7 @@ func (s *Server) Status() Status {
 		ForReview:        len(s.rebuild.review.IDs()) + len(s.rebuild.review.Intruded()),
 		HeldActs:         len(s.HeldActs()),
 		Damage:           append([]string{}, s.Damage()...),
+		FromHolders:      s.writes.holders.Tally().Writes,
 		Closed:           s.roster.Closed(),
 		Phones:           s.phoneStatuses(),
 		WaitingForPhones: s.rebuild.planner.Shortfall(),
@@ -43,6 +46,9 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 		p := report.PhoneOf(m, h)
 		p.LastContactBefore, _ = s.checkpoints.LastContact(m.Line)
 		p.Sending = p.Online && s.uploading(func(u *upload) bool { return u.session == h.Session })
+		if until, brought := s.writes.holders.Tally().KnownUntil[m.Line]; brought && !p.Heard {
+			p.KnownUntil = time.UnixMilli(min(max(until, 0), s.clock.Present())).UTC()
+		}
 		phones = append(phones, p)
 	}
 	return phones

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"lifeboat/internal/core/holders"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
@@ -15,7 +16,7 @@ import (
 // A phone decodes its slice and codes part of it again. If a busy one were given up on, that work would be wasted.
 const cuttingTakes = 2 * time.Second
 
-// An upload is what a client has been asked for: history, a batch of its outbox, excluded runs, or the directory.
+// An upload is what a client has been asked for: history, a batch of its outbox, carried writes, excluded runs, or the directory.
 type upload struct {
 	transfer.Upload
 	session *session
@@ -24,6 +25,7 @@ type upload struct {
 	proofs    bool          // it is symbols, and their proofs were asked for too
 	scraps    bool          // it is symbols that no rebuild has asked for
 	excluded  *review.Ask   // if it is runs that a revocation excludes
+	carried   *holders.Ask  // if it is other phones' writes
 	directory directoryAsk  // if it is parts of the directory, or checkpoints
 }
 
@@ -32,7 +34,7 @@ func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 func (u *upload) isHistory() bool { return u.piece.Holder != nil }
 
 func (u *upload) isOutbox() bool {
-	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0
+	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0 && u.carried == nil
 }
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
@@ -41,7 +43,10 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 	u.Kind = kind
 	u.Purpose = u
 	u.Subject = u.session.Client
-	u.Private = u.isOutbox()
+	u.Private = u.isOutbox() || u.carried != nil
+	if u.carried != nil {
+		u.Subject = [2]any{u.session.Client, u.carried.IDs[0]}
+	}
 	if u.isHistory() {
 		u.Subject = u.piece.Page()
 		u.Replaceable = true
@@ -81,6 +86,8 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		s.rebuild.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
 	case u.excluded != nil:
 		start(s, s.rebuild.salvager.Gather(c.Client, u.excluded, answer))
+	case u.carried != nil:
+		s.openCarried(u.carried, answer)
 	case u.directory != 0:
 		s.takeDirectory(c.Client, u.directory, answer)
 	default:

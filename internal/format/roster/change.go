@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
@@ -75,6 +76,8 @@ type Change struct {
 	// Bounded goes with Stamped: no position beyond that is trusted. Without it, as before 0.6.0, the record's own term
 	// is too, and an empty Stamped stands for all of the earlier terms.
 	Bounded bool `cbor:"70,keyasint,omitempty"`
+	// Written goes with a Revoke: the writes that the phone was known to have made, and that were not yet safe.
+	Written stretch.Ranges `cbor:"140,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
 	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.
@@ -182,8 +185,9 @@ type Member struct {
 	Record     event.Position // the record that added the line, counting from 1 in its term's log
 	Joined     int64          // when it was enrolled, in Unix milliseconds; zero if that was before 0.6.0
 	RevokedIn  event.Term
-	Trusted    event.Spans // the positions that were known when it was revoked
-	Bounded    bool        // as in its revocation
+	Trusted    event.Spans    // the positions that were known when it was revoked
+	Written    stretch.Ranges // its writes that were known of then, and may yet come from their holders
+	Bounded    bool           // as in its revocation
 	// ErasedBoots is those of the device that retired. Servers up to 0.5.0 did not record them.
 	ErasedBoots []uint64
 }

@@ -1,5 +1,7 @@
 package roster
 
+import "encoding/hex"
+
 // The names of the site's settings.
 const (
 	SettingZone        = "zone"         // a name in the IANA time zone database
@@ -31,3 +33,12 @@ func (r *Roster) set(s Setting) {
 
 // Setting is the value of a setting, or empty if it has none.
 func (r *Roster) Setting(name string) string { return r.settings[name] }
+
+// HandoverKey is the public key whose secret half every server of the site has.
+func (r *Roster) HandoverKey() (key [32]byte, ok bool) {
+	raw, err := hex.DecodeString(r.Setting(SettingHandoverKey))
+	if err != nil || len(raw) != len(key) {
+		return key, false
+	}
+	return [32]byte(raw), true
+}

@@ -168,6 +168,9 @@ func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
 			m.RevokedIn = at.Term
 			m.Trusted = c.Stamped
 			m.Bounded = c.Bounded
+			if !held { // a stolen server must not vouch for a thief's writes
+				m.Written = c.Written
+			}
 			m.Retired = c.Erased && m.Line == m.Phone
 			m.ErasedBoots = c.ErasedBoots
 			changed = true

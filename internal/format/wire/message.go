@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the protocol's version.
-const Version = 4
+const Version = 5
 
 // Limits on what a peer may send.
 const (

@@ -32,11 +32,8 @@ func NewSubmit(events []event.Event, effort codec.Effort) *Submit {
 	if len(events) == 0 {
 		return &Submit{}
 	}
-	entries := make([]event.Entry, len(events))
-	for i, e := range events {
-		entries[i].Event = e
-	}
-	return &Submit{Count: len(events), Index: codec.EncodeIndex(entries, effort), Bodies: codec.EncodeBodies(event.Pointers(entries), effort)}
+	index, bodies := codec.EncodeEvents(events, effort)
+	return &Submit{Count: len(events), Index: index, Bodies: bodies}
 }
 
 // Events unpacks the batch.
@@ -47,18 +44,7 @@ func (s *Submit) Events() ([]event.Event, error) {
 	if s.Count < 0 || s.Count > MaxBatch {
 		return nil, errors.New("a batch with too many writes")
 	}
-	entries, err := codec.DecodeIndex(s.Index, event.Position{}, s.Count)
-	if err != nil {
-		return nil, err
-	}
-	if err := codec.DecodeBodies(s.Bodies, event.Pointers(entries), MaxBatchBytes+event.MaxBody); err != nil {
-		return nil, err
-	}
-	events := make([]event.Event, len(entries))
-	for i := range entries {
-		events[i] = entries[i].Event
-	}
-	return events, nil
+	return codec.DecodeEvents(s.Index, s.Bodies, s.Count, MaxBatchBytes+event.MaxBody)
 }
 
 // Waiting says that the phone has writes that are too many or too large to send unasked.

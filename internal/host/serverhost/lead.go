@@ -24,7 +24,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg.DiskBehind = h.store.behind
 	cfg.Addresses = *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
-	cfg.HandoverKey = hex.EncodeToString(h.folder.Identity.HandoverKey().PublicKey().Bytes())
+	cfg.HandoverKey = h.folder.Identity.HandoverKey()
 	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)

@@ -27,6 +27,9 @@ const (
 	ForHandover    Purpose = "lifeboat 1 handover\n"
 	ForShare       Purpose = "lifeboat 1 share\n"
 	ForArchive     Purpose = "lifeboat 1 archive\n"
+	ForStretch     Purpose = "lifeboat 1 stretch\n"
+	ForPeerProof   Purpose = "lifeboat 1 peer proof\n"
+	ForHolding     Purpose = "lifeboat 1 holding\n"
 )
 
 // A Secret is an Ed25519 private key.

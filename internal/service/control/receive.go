@@ -152,6 +152,9 @@ func (r *receiver) takeRecord(ctx context.Context, record handover.Record) error
 		}
 	}
 	_, err := change(ctx, r.backend, func(s *server.Server) error {
+		if carried := record.Carried; carried != nil {
+			return s.ReceiveCarried(r.file.Phone, carried.Stretch, carried.HasRival, &r.result.Writes)
+		}
 		return s.ReceiveWrites(r.file.Phone, record.Writes, &r.result.Writes)
 	})
 	return err

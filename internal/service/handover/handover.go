@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
@@ -34,12 +35,20 @@ func (h Head) message(preamble []byte) []byte {
 	return pack.Encode([]any{preamble, h})
 }
 
-// A Record has one of its fields. Runs come first, then shares, then writes, and the end.
+// A Record has one of its fields. Runs come first, then shares, then its own writes and those of others, and the end.
 type Record struct {
-	Run    *run.Run      `cbor:"1,keyasint,omitempty"`
-	Share  *share.Share  `cbor:"2,keyasint,omitempty"`
-	Writes []event.Event `cbor:"3,keyasint,omitempty"` // of the outbox, oldest first
-	End    *End          `cbor:"4,keyasint,omitempty"`
+	Run     *run.Run      `cbor:"1,keyasint,omitempty"`
+	Share   *share.Share  `cbor:"2,keyasint,omitempty"`
+	Writes  []event.Event `cbor:"3,keyasint,omitempty"` // of the outbox, oldest first
+	End     *End          `cbor:"4,keyasint,omitempty"`
+	Carried *Carried      `cbor:"5,keyasint,omitempty"`
+}
+
+// Carried is some writes that the phone holds for another.
+type Carried struct {
+	_        struct{} `cbor:",toarray"`
+	Stretch  stretch.Stretch
+	HasRival bool // the file has a different write under one of these ids
 }
 
 // End shows that the file is all there.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"io"
 	"math"
@@ -40,11 +39,11 @@ type audience struct {
 
 func audienceOf(site trust.Key, r *roster.Roster) (audience, error) {
 	if !r.AnyServerRevoked() {
-		shared, err := hex.DecodeString(r.Setting(roster.SettingHandoverKey))
-		if err != nil || len(shared) != len([32]byte{}) {
+		shared, ok := r.HandoverKey()
+		if !ok {
 			return audience{}, errNoKey
 		}
-		return audience{keys: [][32]byte{[32]byte(shared)}}, nil
+		return audience{keys: [][32]byte{shared}}, nil
 	}
 	readers := []trust.Key{site}
 	for _, server := range slices.Backward(r.Servers()) {

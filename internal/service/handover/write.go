@@ -59,6 +59,7 @@ func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
 	s.put(head)
 	unreadable := s.putHistory(p)
 	s.putOutbox(p)
+	unreadable += s.putCarried(p)
 	s.put(Record{End: &End{Unreadable: unreadable + p.UnreadableWrites()}})
 	return s.err
 }
@@ -99,4 +100,16 @@ func (s *sealer) putOutbox(p *phone.Phone) {
 	if len(writes) > 0 {
 		s.put(Record{Writes: writes})
 	}
+}
+
+func (s *sealer) putCarried(p *phone.Phone) (unreadable int) {
+	rivals := p.Carried().Listing().Rivals
+	for _, it := range p.Carried().Items() {
+		if carried, err := p.Carried().Read(it); err == nil {
+			s.put(Record{Carried: &Carried{Stretch: carried, HasRival: rivals.Overlaps(it.IDs)}})
+		} else {
+			unreadable++
+		}
+	}
+	return unreadable
 }

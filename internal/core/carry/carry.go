@@ -1,0 +1,233 @@
+// Package carry stores the writes that a phone holds for other phones until a server has made them safe.
+//
+// Its invariants:
+//  1. Add reports true only if every write of the stretch is in the store, byte for byte. An author counts copies on that word.
+//  2. A write leaves only through Drop, which follows a server's release, or when its record is found damaged. A store that
+//     is full declines new stretches.
+//  3. Two different writes under one id are both kept.
+//  4. A record that replaces others is put before they are deleted, so a power cut leaves too much and never too little.
+package carry
+
+import (
+	"errors"
+	"slices"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
+
+// A Store is one phone's carried stretches. It keeps only their descriptions in memory.
+type Store struct {
+	store   store.Store
+	items   []Item // in order of their first ids
+	ids     stretch.Ranges
+	bytes   int64
+	version int
+	damaged int // writes lost to damage since TakeDamaged
+}
+
+// Open lists the stretches in a store. It reads none of them.
+func Open(st store.Store) *Store {
+	s := &Store{store: st}
+	for key, size := range st.List() {
+		if it, ok := parseItem(key, size); ok {
+			s.items = append(s.items, it)
+			s.bytes += it.size
+		}
+	}
+	slices.SortFunc(s.items, Item.compare)
+	s.relist()
+	return s
+}
+
+// IDs names every write that is carried.
+func (s *Store) IDs() stretch.Ranges { return s.ids }
+
+// Items describes the stretches, in order of their first ids.
+func (s *Store) Items() []Item { return slices.Clone(s.items) }
+
+// Bytes is the room that the stretches take on the disk.
+func (s *Store) Bytes() int64 { return s.bytes }
+
+// Version rises whenever a stretch is added or dropped.
+func (s *Store) Version() int { return s.version }
+
+// Listing is what the phone tells a server that it carries.
+func (s *Store) Listing() *wire.Carrying {
+	m := &wire.Carrying{IDs: s.ids}
+	for i, it := range s.items {
+		if i == 0 || it.Term < m.Since {
+			m.Since = it.Term
+		}
+		if it.Rival {
+			m.Rivals = m.Rivals.Union(stretch.Ranges{it.IDs})
+		}
+	}
+	return m
+}
+
+// An Arrival is a stretch that has been checked, and when it came.
+type Arrival struct {
+	Packed stretch.Stretch
+	Chain  stretch.Chain
+	Wall   int64      // the holder's clock, in Unix milliseconds
+	Term   event.Term // the highest that the holder knows of
+}
+
+// Add keeps a stretch, unless that would take the store past limit bytes. No author gets over half of those, so one faulty
+// or stolen phone cannot crowd out the rest.
+func (s *Store) Add(a Arrival, limit int64) (kept bool) {
+	it := itemOf(a.Chain)
+	it.Taken, it.Term = a.Wall, a.Term
+	same, rival := s.compare(a.Chain)
+	if rangesOf(same).Covers(it.IDs) {
+		return true
+	}
+	record := pack.Record(a.Packed)
+	size := sizeOf(len(record))
+	if s.bytes+size > limit || s.bytesOf(it.IDs.Phone)+size > limit/2 || len(s.items) >= wire.MaxCarriedRanges {
+		return false
+	}
+	replaced := slices.DeleteFunc(same, func(old Item) bool { return !stretch.Ranges{it.IDs}.Covers(old.IDs) })
+	it.Rival = rival
+	it = s.replace(replaced, it, record)
+	s.ids = s.ids.Union(stretch.Ranges{it.IDs})
+	s.version++
+	s.joinUpTo(it)
+	return true
+}
+
+// compare finds the stored stretches that share ids with a chain and agree with it, and reports whether any disagrees.
+// One that is locked or cannot be read does neither.
+func (s *Store) compare(chain stretch.Chain) (same []Item, rival bool) {
+	ids := chain.IDs()
+	for _, it := range s.meeting(stretch.Ranges{ids}) {
+		stored, err := s.unpack(it)
+		if err != nil {
+			continue
+		}
+		agrees := true
+		for n := max(ids.From, it.IDs.From); n <= min(ids.To, it.IDs.To) && agrees; n++ {
+			agrees = stretch.Digest(&chain.Events[n-ids.From]) == stretch.Digest(&stored.Events[n-it.IDs.From])
+		}
+		if agrees {
+			same = append(same, it)
+		}
+		rival = rival || !agrees
+	}
+	return same, rival
+}
+
+func (s *Store) meeting(ids stretch.Ranges) (items []Item) {
+	for _, it := range s.items {
+		if ids.Overlaps(it.IDs) {
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
+func (s *Store) bytesOf(author event.PhoneID) (bytes int64) {
+	for i := range s.items {
+		if it := &s.items[i]; it.IDs.Phone == author {
+			bytes += it.size
+		}
+	}
+	return bytes
+}
+
+// replace stores a record that has all the writes of some old ones, and deletes those.
+func (s *Store) replace(old []Item, it Item, record []byte) Item {
+	for _, o := range old {
+		it.Taken, it.Term, it.Rival = min(it.Taken, o.Taken), min(it.Term, o.Term), it.Rival || o.Rival
+	}
+	it.size = sizeOf(len(record))
+	s.store.Put(it.key(), record)
+	for _, o := range old {
+		if o.Label != it.Label {
+			s.remove(o)
+		}
+	}
+	s.unlist(it)
+	i, _ := slices.BinarySearchFunc(s.items, it, Item.compare)
+	s.items = slices.Insert(s.items, i, it)
+	s.bytes += it.size
+	return it
+}
+
+func (s *Store) remove(it Item) {
+	s.store.Delete(it.key())
+	s.unlist(it)
+}
+
+func (s *Store) unlist(it Item) {
+	if i, listed := slices.BinarySearchFunc(s.items, it, Item.compare); listed {
+		s.bytes -= s.items[i].size
+		s.items = slices.Delete(s.items, i, i+1)
+	}
+}
+
+func (s *Store) relist() {
+	s.ids = rangesOf(s.items)
+	s.version++
+}
+
+// Drop deletes the stretches whose writes are all released.
+func (s *Store) Drop(released stretch.Ranges) {
+	before := len(s.items)
+	for _, it := range s.meeting(released) {
+		if released.Covers(it.IDs) {
+			s.remove(it)
+		}
+	}
+	if len(s.items) < before {
+		s.relist()
+	}
+}
+
+// Read gives a stretch as it is stored. If the record is damaged, the store stops claiming to carry it.
+func (s *Store) Read(it Item) (st stretch.Stretch, err error) {
+	err = pack.Load(s.store, it.key(), &st)
+	if err != nil && !errors.Is(err, store.ErrUnreadable) {
+		s.remove(it)
+		s.relist()
+		s.damaged += it.IDs.Len()
+	}
+	return st, err
+}
+
+func (s *Store) unpack(it Item) (stretch.Chain, error) {
+	st, err := s.Read(it)
+	if err != nil {
+		return stretch.Chain{}, err
+	}
+	return st.Unpack()
+}
+
+// TakeDamaged counts the writes that have been lost to damage since it was last called.
+func (s *Store) TakeDamaged() (writes int) {
+	writes, s.damaged = s.damaged, 0
+	return writes
+}
+
+// Batch reads the first stretches that have any of some writes, to about the size of one batch of an outbox. It never ends
+// between two stretches that share an id, so rival writes reach a server together.
+func (s *Store) Batch(ids stretch.Ranges) (batch []stretch.Stretch) {
+	var taken stretch.Ranges
+	bytes := 0
+	for _, it := range s.meeting(ids) {
+		full := taken.Len() >= wire.MaxBatch || bytes >= wire.MaxBatchBytes
+		if full && !taken.Overlaps(it.IDs) || bytes >= wire.MaxCarriedBytes {
+			break
+		}
+		if st, err := s.Read(it); err == nil {
+			batch = append(batch, st)
+			taken = taken.Union(stretch.Ranges{it.IDs})
+			bytes += int(it.BodyBytes)
+		}
+	}
+	return batch
+}

@@ -1,0 +1,68 @@
+package carry
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/pack"
+)
+
+// A write that came alone takes some 500 bytes, and about 35 in a long stretch. So short stretches are joined each time that
+// they add up to one of these lengths. No write is then compressed more than three times.
+var joinedLengths = []int{16, 256, 1024}
+
+// joinUpTo joins a stretch to the short ones that lead up to it, if together they are long enough.
+func (s *Store) joinUpTo(last Item) {
+	for _, length := range joinedLengths {
+		if last.IDs.Len() >= length {
+			continue
+		}
+		parts := s.leadingUpTo(last, length)
+		if rangesOf(parts).Len() < length {
+			return
+		}
+		chain, ok := s.join(parts)
+		if !ok {
+			return
+		}
+		last = s.replace(parts, itemOf(chain), pack.Record(chain.Pack()))
+	}
+}
+
+// leadingUpTo is the stretches of one chain that end with last, in order, as far back as each is shorter than length and
+// all fit in one stretch.
+func (s *Store) leadingUpTo(last Item, length int) []Item {
+	parts := []Item{last}
+	writes, bytes := last.IDs.Len(), int(last.BodyBytes)
+	end, _ := slices.BinarySearchFunc(s.items, last, Item.compare)
+	for _, it := range slices.Backward(s.items[:end]) {
+		next := parts[len(parts)-1]
+		if it.IDs.At(0) != next.IDs.At(0) {
+			break
+		}
+		if !it.IDs.Precedes(next.IDs) || it.Head != next.Previous {
+			continue
+		}
+		writes += it.IDs.Len()
+		bytes += int(it.BodyBytes)
+		if it.Locked || it.IDs.Len() >= length || writes > stretch.MaxWrites || bytes > stretch.MaxBytes {
+			break
+		}
+		parts = append(parts, it)
+	}
+	slices.Reverse(parts)
+	return parts
+}
+
+func (s *Store) join(parts []Item) (chain stretch.Chain, ok bool) {
+	chain, err := s.unpack(parts[0])
+	if err != nil {
+		return chain, false
+	}
+	for _, it := range parts[1:] {
+		if next, err := s.unpack(it); err != nil || !chain.Join(next) {
+			return chain, false
+		}
+	}
+	return chain, true
+}

@@ -1,0 +1,126 @@
+package holders
+
+import (
+	"crypto/ecdh"
+	"time"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// A holder whose answer was of no use is asked again after this long. Its disk may have failed only for a moment.
+const retryAfter = 5 * time.Second
+
+// Keys are what it takes to open one author's stretches.
+type Keys struct {
+	Site     trust.Key
+	Author   *trust.Key // nil if the author is on no roster
+	Handover *ecdh.PrivateKey
+}
+
+// Open unlocks a stretch, and checks that its author signed it. It may run on any goroutine.
+func (k Keys) Open(s stretch.Stretch) (stretch.Chain, error) {
+	if k.Author == nil {
+		return stretch.Chain{}, stretch.ErrForged
+	}
+	s, err := s.Unlock(k.Handover)
+	if err != nil {
+		return stretch.Chain{}, err
+	}
+	return s.Open(k.Site, *k.Author)
+}
+
+// A Delivery is the writes in a holder's answer that their author signed.
+type Delivery struct {
+	Ask    *Ask
+	Events []event.Event
+}
+
+// Open checks a holder's answer, and keeps the writes that were asked for. It may run on any goroutine.
+func (a *Ask) Open(answer *wire.Carried, keys Keys) Delivery {
+	d := Delivery{Ask: a}
+	bytes := 0
+	for _, s := range answer.Stretches {
+		if s.IDs.Phone != a.Author() || bytes >= 2*wire.MaxCarriedBytes {
+			break
+		}
+		chain, err := keys.Open(s)
+		if err != nil {
+			bytes += stretch.MaxBytes // so that few bad stretches are worked on
+		}
+		for _, e := range chain.Events {
+			bytes += event.EntryWeight + len(e.Body)
+			if a.IDs.Has(e.ID) {
+				d.Events = append(d.Events, e)
+			}
+		}
+	}
+	return d
+}
+
+// An Outcome is what a server did with one carried write.
+type Outcome int
+
+// The outcomes.
+const (
+	Declined  Outcome = iota // there is no room for it
+	Known                    // it was in the history already
+	Stamped                  // it is now
+	Filling                  // it is on its way into the hole that its first stamp left
+	ForReview                // it is stored for review
+)
+
+// A Tally is what has come from holders since the server started.
+type Tally struct {
+	Writes int
+	// KnownUntil is the time of each author's newest write among those, in Unix milliseconds. It may have written since.
+	KnownUntil map[event.PhoneID]int64
+}
+
+// Tally is for the status. The caller must not change it.
+func (b *Books) Tally() Tally { return b.tally }
+
+// Take gives each write of a delivery to the server, and says whether the holder has another under the same id.
+// A delivery from before a Reset is dropped, since the holder is asked again.
+func (b *Books) Take(d Delivery, take func(e event.Event, hasRival bool) Outcome) {
+	h := b.find(d.Ask.From.Client)
+	if h == nil || h.ask != d.Ask {
+		return
+	}
+	h.ask = nil
+	var taken, declined stretch.Ranges
+	for _, e := range d.Events {
+		outcome := take(e, h.list.Rivals.Has(e.ID))
+		b.Note(&e, outcome)
+		if outcome == Declined {
+			declined.Add(e.ID)
+		} else {
+			taken.Add(e.ID)
+		}
+	}
+	taken = taken.Minus(declined)
+	if len(taken) == 0 {
+		h.retryAt = b.now() + retryAfter
+	}
+	h.rivalsSeen = h.rivalsSeen.Union(taken.Intersect(h.list.Rivals).Minus(b.filling))
+	for _, other := range b.holders {
+		other.wanted = other.wanted.Minus(taken)
+	}
+	b.stale = true
+}
+
+// Note records what became of a carried write, whether it came over a link or in a file.
+func (b *Books) Note(e *event.Event, outcome Outcome) {
+	switch outcome {
+	case ForReview:
+		b.forReview.Add(e.ID)
+	case Filling:
+		b.filling.Add(e.ID)
+		fallthrough
+	case Stamped:
+		b.tally.Writes++
+		b.tally.KnownUntil[e.ID.Phone] = max(b.tally.KnownUntil[e.ID.Phone], e.Time)
+	}
+}

@@ -1,0 +1,184 @@
+// Package holders gets back the writes that phones have carried for each other, and releases them once those are safe.
+//
+// A holder lists what it carries by id. What the server lacks of that, the holder owes. Nearly always the author turns up
+// too and sends its own outbox, which pays the debt. A holder is asked only for the rest.
+//
+// Its invariants:
+//  1. A holder counts as heard only while it owes nothing. So "whole" covers every write on a heard phone, whoever made it,
+//     and a write that reaches a holder later takes that back until the write has come.
+//  2. A carried write is believed only under its author's signature. It says nothing of what else the author wrote, so it
+//     never makes the author heard.
+//  3. A holder is released only from writes that are safe, or archived. A retiring one is also released from those that the
+//     server has stored for review, or it could never leave.
+//  4. An author's writes are asked for in order, from one holder at a time.
+//  5. The site never waits long for one holder. Such a holder stays unheard.
+package holders
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	reviewEvery = 50 * time.Millisecond
+	// A rebuild waits at most this long for one holder, over all of its connections.
+	holderPatience = 30 * time.Second
+)
+
+// Books are what one server knows of all that is carried.
+type Books struct {
+	clock   *sitetime.Clock
+	history *history.History
+
+	holders    []*holder // those that carry anything, in order of their first lists
+	stale      bool      // a list has come since the last Review
+	reviewedAt time.Duration
+
+	placed    placed
+	forReview stretch.Ranges // the server has stored these for review
+	filling   stretch.Ranges // these have come, and are on their way into holes
+
+	releasedAt time.Duration
+	tally      Tally
+}
+
+// A holder is one phone's account.
+type holder struct {
+	client  *clients.Client
+	session *clients.Session // the one that sent the list
+	list    *wire.Carrying
+
+	listedAt  time.Duration // when it first sent one
+	waitUntil time.Duration // the site waits for it until then
+	retryAt   time.Duration // its last answer was of no use, and it is not asked before then
+
+	wanted     stretch.Ranges // what it owes, less what is coming some other way
+	ask        *Ask           // nil unless it has been asked for some of that
+	rivalsSeen stretch.Ranges
+	released   stretch.Ranges // what it has been told to drop since its last list
+}
+
+// New makes empty books.
+func New(clock *sitetime.Clock, h *history.History) *Books {
+	return &Books{clock: clock, history: h, tally: Tally{KnownUntil: map[event.PhoneID]int64{}}}
+}
+
+func (b *Books) now() time.Duration { return b.clock.Now.Mono }
+
+func (b *Books) find(client *clients.Client) *holder {
+	if i := slices.IndexFunc(b.holders, func(h *holder) bool { return h.client == client }); i >= 0 {
+		return b.holders[i]
+	}
+	return nil
+}
+
+// Listed takes a phone's word on all that it carries. A phone is late if the rebuild is over, and the site then does not
+// wait for it.
+func (b *Books) Listed(c *clients.Session, list *wire.Carrying, late bool) error {
+	if !list.IDs.Valid() || !list.Rivals.Valid() || max(len(list.IDs), len(list.Rivals)) > wire.MaxCarriedRanges || c.Client.Mirror != nil {
+		return errors.New("an impossible list of carried writes")
+	}
+	if len(list.IDs) == 0 {
+		b.forget(c.Client)
+		return nil
+	}
+	h := b.find(c.Client)
+	if h == nil {
+		h = &holder{client: c.Client, listedAt: b.now()}
+		if !late {
+			h.waitUntil = b.now() + holderPatience
+		}
+		b.holders = append(b.holders, h)
+	}
+	h.session, h.list, h.released = c, list, nil
+	b.placed.find(b.history, list.IDs)
+	c.Client.Owes = len(b.owed(h)) > 0
+	b.stale = true
+	return nil
+}
+
+// Reported follows a phone's first report in a term. A phone that has sent no list ahead of that carries nothing.
+func (b *Books) Reported(c *clients.Session) {
+	if h := b.find(c.Client); h != nil && h.session != c {
+		b.forget(c.Client)
+	}
+}
+
+// Reset gives up on what a session was asked for, at the end of its connection or of the term.
+func (b *Books) Reset(c *clients.Session) {
+	if h := b.find(c.Client); h != nil && h.ask != nil && h.ask.From == c {
+		h.ask = nil
+	}
+}
+
+func (b *Books) forget(client *clients.Client) {
+	b.holders = slices.DeleteFunc(b.holders, func(h *holder) bool { return h.client == client })
+	client.Owes = false
+}
+
+// owed is the ids of the writes that a holder has and the server lacks. Where it has two under one id, the server cannot know
+// which it lacks until it has seen both.
+func (b *Books) owed(h *holder) stretch.Ranges {
+	return h.list.IDs.Minus(b.placed.ids).Minus(b.forReview).Union(h.list.Rivals.Minus(h.rivalsSeen))
+}
+
+// Review works out what each holder owes. It is told whether holes are being filled, and can ask whether an author's own
+// outbox is on its way. It reports whether there is anything to ask for.
+func (b *Books) Review(filling bool, outboxComing func(author event.PhoneID) bool) (anyWanted bool) {
+	if len(b.holders) == 0 || b.now()-b.reviewedAt < reviewEvery {
+		return false
+	}
+	b.stale, b.reviewedAt = false, b.now()
+	if !filling {
+		b.filling = nil
+	}
+	for _, h := range b.holders {
+		b.placed.find(b.history, h.list.IDs)
+		owed := b.owed(h)
+		h.client.Owes = len(owed) > 0
+		h.wanted = slices.DeleteFunc(owed.Minus(b.filling), func(r stretch.Range) bool { return outboxComing(r.Phone) })
+		anyWanted = anyWanted || len(h.wanted) > 0 && b.inReach(h)
+	}
+	return anyWanted
+}
+
+func (b *Books) inReach(h *holder) bool {
+	c := h.session
+	return !c.Closed && !c.Stalled && c.MaySubmit() && b.now() >= h.retryAt
+}
+
+// Coming reports whether the site is waiting for any holder.
+func (b *Books) Coming() bool { return slices.ContainsFunc(b.holders, b.coming) }
+
+// NewsComing leaves out the holders whose writes are probably in pages that have yet to come.
+func (b *Books) NewsComing() bool {
+	return slices.ContainsFunc(b.holders, func(h *holder) bool { return b.coming(h) && !b.outdated(h) })
+}
+
+func (b *Books) coming(h *holder) bool {
+	return h.client.Owes && (b.stale || len(h.wanted) > 0) && b.inReach(h) && b.now() < h.waitUntil
+}
+
+// outdated reports whether a server has led since a holder took its writes, and some of what that stamped is still unknown.
+func (b *Books) outdated(h *holder) bool {
+	unknown := b.history.Extent.Minus(b.history.Ledger.Known())
+	return len(unknown) > 0 && unknown[len(unknown)-1].Term > h.list.Since
+}
+
+// CarriedOf names the writes of one phone that any holder which is not revoked has listed.
+func (b *Books) CarriedOf(author event.PhoneID) (ids stretch.Ranges) {
+	for _, h := range b.holders {
+		if m := h.client.Member; !m.Revoked && m.Phone != author {
+			ids = ids.Union(h.list.IDs.Of(author))
+		}
+	}
+	return ids
+}

@@ -1,0 +1,51 @@
+package holders
+
+import (
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+)
+
+const releaseEvery = time.Second
+
+// A Release is leave for one holder to drop some writes.
+type Release struct {
+	To  *clients.Session
+	IDs stretch.Ranges
+}
+
+// Releases lists those that are due. The function gives the positions, among some, that still need the phones which have them.
+func (b *Books) Releases(unsafe func(event.Spans) event.Spans) (due []Release) {
+	if len(b.holders)+len(b.placed.lots) == 0 || b.now()-b.releasedAt < releaseEvery {
+		return nil
+	}
+	b.releasedAt = b.now()
+	var carried []stretch.Range
+	for _, h := range b.holders {
+		carried = append(carried, h.list.IDs...)
+	}
+	b.placed.prune(b.history, stretch.RangesOf(carried...))
+	positions := b.placed.positions()
+	safe := b.placed.among(positions.Minus(unsafe(positions)))
+	for _, h := range b.holders {
+		if c := h.session; c.Closed || !c.Fenced && !h.client.Member.Revoked {
+			continue
+		}
+		if ids := b.releasable(h, safe); len(ids.Minus(h.released)) > 0 {
+			h.released = ids
+			due = append(due, Release{To: h.session, IDs: ids})
+		}
+	}
+	return due
+}
+
+// releasable leaves with a holder the writes that wait for review, such as the second of two rivals. Only this server has
+// those, and its replacement will want them again.
+func (b *Books) releasable(h *holder, safe stretch.Ranges) stretch.Ranges {
+	if h.client.Member.Retiring {
+		return h.list.IDs.Intersect(safe.Union(b.forReview.Minus(b.placed.ids))).Minus(h.list.Rivals.Minus(h.rivalsSeen))
+	}
+	return h.list.IDs.Intersect(safe).Minus(h.list.Rivals)
+}

@@ -1,0 +1,161 @@
+// Package hubs prepares a site's phones to do without their server. It tells each which phones to dial if the server goes,
+// and has phones try each other now, since some access points keep their clients apart and nobody would know until the night.
+//
+// Nothing here is needed for safety. A wrong or stale list costs a phone only the time to find hubs for itself.
+package hubs
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/format/wire"
+)
+
+const (
+	tendEvery = 250 * time.Millisecond
+	// The list has the best few phones of the site, and the best of each ward too, for a tent that is cut off by itself.
+	bestOfSite = 8
+	bestOfWard = 2
+	// A phone stays on the list this long after it was last connected, so that roaming and short sleeps change nothing.
+	listedFor = 10 * time.Minute
+	// Each change is a message to every phone. So the list changes no more often than this for each phone.
+	changePerPhone = 50 * time.Millisecond
+	// A phone that nobody could reach is tried again after this long, doubling up to longestRetry.
+	firstRetry   = 5 * time.Second
+	longestRetry = 10 * time.Minute
+)
+
+// A List is the phones that could be hubs.
+type List struct {
+	clients   *clients.Table
+	listeners []*listener // in order of their first word
+	best      []wire.Hub
+	version   int
+	told      clients.Notes[*clients.Session, told]
+	tendAt    time.Duration
+	changeAt  time.Duration
+	tries     int
+}
+
+type listener struct {
+	wire.Listening
+	client     *clients.Client
+	session    *clients.Session // the one that sent the word
+	lastOnline time.Duration
+	tryAt      time.Duration
+	retry      time.Duration
+}
+
+// told is what a session was last sent.
+type told struct {
+	version int
+	slow    bool
+}
+
+// New makes an empty list.
+func New(table *clients.Table) *List { return &List{clients: table} }
+
+// Heard takes a phone's word on where it listens.
+func (l *List) Heard(c *clients.Session, m *wire.Listening) error {
+	if !m.Self.Valid() || m.Self.Phone != c.Client.Member.Phone {
+		return errors.New("an impossible address")
+	}
+	i := slices.IndexFunc(l.listeners, func(one *listener) bool { return one.client == c.Client })
+	if i < 0 {
+		i = len(l.listeners)
+		l.listeners = append(l.listeners, &listener{client: c.Client})
+	}
+	one := l.listeners[i]
+	if m.Reached || !slices.Equal(m.Self.Addresses, one.Self.Addresses) {
+		one.tryAt, one.retry = 0, firstRetry
+	}
+	one.Listening, one.session = *m, c
+	l.told.Of(c).slow = m.Self.Slow
+	return nil
+}
+
+func (one *listener) online() bool {
+	return len(one.Self.Addresses) > 0 && !one.session.Closed && one.session.Fenced
+}
+
+// Count is how many connected phones listen, and how many of those another phone has reached.
+func (l *List) Count() (listening, reached int) {
+	for _, one := range l.listeners {
+		if one.online() {
+			listening++
+			if one.Reached {
+				reached++
+			}
+		}
+	}
+	return listening, reached
+}
+
+// Tend sends the list to the phones that lack it, and has one phone try another. It should not be called during a rebuild.
+func (l *List) Tend(now time.Duration, send func(*clients.Session, wire.Message)) {
+	if len(l.listeners) == 0 || now < l.tendAt {
+		return
+	}
+	l.tendAt = now + tendEvery
+	online := slices.DeleteFunc(slices.Clone(l.listeners), func(one *listener) bool { return !one.online() })
+	for _, one := range online {
+		one.lastOnline = now
+		one.Self.Slow = isSlow(one.client, one.Self.Slow)
+	}
+	if now >= l.changeAt {
+		l.choose(now)
+	}
+	for c := range l.clients.Online {
+		t := l.told.Of(c)
+		if slow := isSlow(c.Client, t.slow); *t != (told{l.version, slow}) {
+			*t = told{l.version, slow}
+			send(c, &wire.Hubs{Best: l.best, Slow: slow})
+		}
+	}
+	l.tryOne(now, online, send)
+}
+
+// isSlow goes by what an earlier server told the phone, until this one has measured its link.
+func isSlow(h *clients.Client, earlier bool) bool {
+	if h.Measured {
+		return h.Slow()
+	}
+	return earlier
+}
+
+func (l *List) choose(now time.Duration) {
+	ranked := slices.DeleteFunc(slices.Clone(l.listeners), func(one *listener) bool {
+		return len(one.Self.Addresses) == 0 || now-one.lastOnline > listedFor || one.client.Member.Revoked
+	})
+	slices.SortStableFunc(ranked, func(a, b *listener) int { return a.Self.Compare(b.Self) })
+	var best []wire.Hub
+	ofWard := map[string]int{}
+	for _, one := range ranked {
+		if ward := one.client.Member.Ward; len(best) < bestOfSite || ofWard[ward] < bestOfWard && len(best) < wire.MaxNamed {
+			best = append(best, one.Self)
+			ofWard[ward]++
+		}
+	}
+	if len(l.best) >= bestOfSite {
+		l.changeAt = now + time.Duration(len(l.clients.All))*changePerPhone
+	}
+	if !slices.EqualFunc(best, l.best, wire.Hub.Equal) {
+		l.best = best
+		l.version++
+	}
+}
+
+// tryOne picks a phone that has not been reached, and another to dial it.
+func (l *List) tryOne(now time.Duration, online []*listener, send func(*clients.Session, wire.Message)) {
+	i := slices.IndexFunc(online, func(one *listener) bool { return !one.Reached && now >= one.tryAt })
+	if i < 0 || len(online) < 2 {
+		return
+	}
+	target := online[i]
+	target.tryAt, target.retry = now+target.retry, min(2*target.retry, longestRetry)
+	l.tries++
+	dialler := online[(i+1+l.tries%(len(online)-1))%len(online)]
+	send(dialler.session, &wire.TryHub{Hub: target.Self})
+}

@@ -1,0 +1,167 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// LargeBody is the size from which a write, such as a photo, travels apart so that it delays no other.
+const LargeBody = 8 << 10
+
+const (
+	// Staff may be watching the newest few writes, so those go ahead of any backlog.
+	liveWrites = 32
+	liveBytes  = 6 << 10
+	// Further writes wait for one of so many live parcels to be copied, and then go together.
+	maxLiveParcels = 4
+)
+
+// A lane is one kind of an author's traffic. Each has its own limit on what may be under way.
+type lane int
+
+const (
+	liveLane lane = iota
+	backlogLane
+	largeLane
+)
+
+// author is the phone's part in getting its own writes copied.
+type author struct {
+	tally      tally
+	parcels    []*parcel // the oldest first
+	lastParcel uint32
+	// tip is the end of the newest chain. The next write goes on from it, so that holders can join the two.
+	tip struct {
+		ids  stretch.Range
+		head event.Hash
+	}
+	timeouts int // of live parcels, in a row
+
+	copied, announced stretch.Ranges
+	progressAt        time.Duration // by Mesh.running, when a write last became copied, or none was waiting
+	stuck             bool          // at some time in this outage, the crews in reach were not enough
+}
+
+// offer sends each write that is short of copies to holders that lack it.
+func (m *Mesh) offer() {
+	outbox, large := m.cfg.Phone.Outbox()
+	if !m.serverless() || len(outbox) == 0 || len(m.links) == 0 {
+		return
+	}
+	held := m.vouched()
+	for _, p := range m.author.parcels {
+		for _, holder := range slices.Concat(p.waiting, p.ready) {
+			held.add(holder, p.ids)
+		}
+	}
+	if len(outbox.Minus(m.wellCopied(held))) == 0 {
+		return
+	}
+	small := outbox.Minus(large)
+	live := small.Intersect(m.newest(outbox))
+	for _, l := range m.routes() {
+		for i, writes := range []stretch.Ranges{liveLane: live, backlogLane: small.Minus(live), largeLane: large} {
+			m.fillLane(l, lane(i), writes.Minus(m.author.copied), held)
+			m.fillLane(l, lane(i), writes, held)
+		}
+	}
+}
+
+// newest is the ids of this boot's last few writes.
+func (m *Mesh) newest(outbox stretch.Ranges) stretch.Ranges {
+	for _, r := range slices.Backward(outbox) {
+		if r.Boot == m.cfg.Boot {
+			r.From = r.To - min(r.To, liveWrites) + 1
+			return stretch.Ranges{r}
+		}
+	}
+	return nil
+}
+
+// fillLane sends parcels of some writes through a hub, while the lane has room. It adds the copies that they should make to held.
+func (m *Mesh) fillLane(l *link, lane lane, writes stretch.Ranges, held copies) {
+	for len(writes) > 0 && m.hasRoom(lane) {
+		crew := m.usableCrew(l.route, lane)
+		ids, found := firstLacked(writes.Minus(m.wellCopied(held)), crew, held)
+		if !found {
+			return
+		}
+		events := m.read(ids, lane)
+		if len(events) == 0 { // the disk cannot give that one just now
+			writes = writes.Minus(stretch.Ranges{stretch.Only(ids.At(ids.From))})
+			continue
+		}
+		p := m.newParcel(l, lane, events)
+		for _, holder := range crew {
+			if !held[holder].Covers(p.ids) && !m.wellCopied(held).Covers(p.ids) {
+				held.add(holder, p.ids)
+				p.ready = append(p.ready, holder)
+			}
+		}
+		m.sendPart(p)
+	}
+}
+
+func (m *Mesh) hasRoom(lane lane) bool {
+	underWay := 0
+	for _, p := range m.author.parcels {
+		if p.lane == lane && p.underWay() && (lane != liveLane || !m.author.copied.Covers(p.ids)) {
+			underWay++
+		}
+	}
+	return underWay == 0 || lane == liveLane && underWay < maxLiveParcels
+}
+
+func (m *Mesh) usableCrew(r *route, lane lane) []event.PhoneID {
+	return slices.DeleteFunc(slices.Clone(r.crew), func(holder event.PhoneID) bool {
+		_, trusted := m.member(holder)
+		return !trusted || holder == m.self.Phone || m.now < r.shunned[shunKey{holder, lane}]
+	})
+}
+
+// firstLacked finds some of the writes that one of a crew lacks.
+func firstLacked(writes stretch.Ranges, crew []event.PhoneID, held copies) (_ stretch.Range, found bool) {
+	for _, holder := range crew {
+		if lacked := writes.Minus(held[holder]); len(lacked) > 0 {
+			return lacked[0], true
+		}
+	}
+	return stretch.Range{}, false
+}
+
+// read gives as many of the first writes of a range as one parcel of a lane takes.
+func (m *Mesh) read(ids stretch.Range, lane lane) (events []event.Event) {
+	room := stretch.MaxBytes
+	if lane == liveLane {
+		room = liveBytes
+	}
+	for counter := ids.From; counter <= ids.To && room > 0 && len(events) < stretch.MaxWrites; counter++ {
+		e, ok := m.cfg.Phone.OwnWrite(ids.At(counter))
+		if !ok {
+			break
+		}
+		events = append(events, e)
+		room -= len(e.Append(nil))
+	}
+	return events
+}
+
+func (m *Mesh) newParcel(l *link, lane lane, events []event.Event) *parcel {
+	a := &m.author
+	var previous event.Hash
+	if a.tip.ids.Precedes(stretch.Only(events[0].ID)) {
+		previous = a.tip.head
+	}
+	chain := stretch.Sign(m.cfg.Site, m.cfg.Secret, previous, events)
+	if ids := chain.IDs(); ids.Boot == m.cfg.Boot && ids.To > a.tip.ids.To {
+		a.tip.ids, a.tip.head = ids, chain.Head
+	}
+	a.lastParcel++
+	p := &parcel{number: a.lastParcel, via: l, lane: lane, ids: chain.IDs(), head: chain.Head, data: pack.Encode(chain.Pack())}
+	a.parcels = append(a.parcels, p)
+	return p
+}

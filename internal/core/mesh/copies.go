@@ -1,0 +1,91 @@
+package mesh
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	copiedWards = 2
+	// An author goes on to this many copies, its own included. If a tenth of 180 phones are destroyed, three copies lose 851
+	// writes in a million, and six lose two.
+	wantedCopies = 6
+	wantedWards  = 3
+	// Holders that go off shift look lost. So that each change of shift does not copy the whole outage again, a write that
+	// has had this many holders gets more only if those in reach would no longer make it copied.
+	plentyOfHolders = 10
+)
+
+// copies is which of the phone's own writes each other enrolment holds.
+type copies map[event.PhoneID]stretch.Ranges
+
+func (c copies) add(holder event.PhoneID, ids stretch.Range) {
+	c[holder] = c[holder].Union(stretch.Ranges{ids})
+}
+
+// vouched is the copies on the holders that are neither lost nor revoked.
+func (m *Mesh) vouched() copies {
+	held := copies{}
+	for _, h := range m.author.tally.holdings {
+		if _, trusted := m.member(h.Holder); trusted && !h.lost {
+			held[h.Holder] = h.IDs
+		}
+	}
+	return held
+}
+
+// spreadOver is the writes that are on so many phones, in so many wards or in all that the site has. The author counts too.
+func (m *Mesh) spreadOver(held copies, phones, wards int) stretch.Ranges {
+	enough := stretch.InAtLeast(phones-1, slices.Collect(maps.Values(held)))
+	if wards = min(wards, m.site.wards); wards < 2 {
+		return enough
+	}
+	byWard := map[string]stretch.Ranges{m.wardOf(m.self.Phone): enough}
+	for holder, ids := range held {
+		ward := m.wardOf(holder)
+		byWard[ward] = byWard[ward].Union(ids)
+	}
+	delete(byWard, "") // a phone with no ward may be in any tent
+	return enough.Intersect(stretch.InAtLeast(wards, slices.Collect(maps.Values(byWard))))
+}
+
+func (m *Mesh) copiedAmong(held copies) stretch.Ranges {
+	return m.spreadOver(held, event.SafeCopies, copiedWards)
+}
+
+// wellCopied is the writes that need no more holders.
+func (m *Mesh) wellCopied(held copies) stretch.Ranges {
+	well := m.spreadOver(held, wantedCopies, wantedWards)
+	if len(m.author.tally.holdings) < plentyOfHolders {
+		return well
+	}
+	var ever []stretch.Ranges
+	for _, h := range m.author.tally.holdings {
+		ever = append(ever, h.IDs)
+	}
+	return well.Union(stretch.InAtLeast(plentyOfHolders, ever).Intersect(m.copiedAmong(held)))
+}
+
+// Copied names the phone's own writes that have been copied. It may include some that have since left the outbox.
+func (m *Mesh) Copied() stretch.Ranges { return m.author.copied }
+
+// newlyCopied is the writes that have become copied since it was last called.
+func (m *Mesh) newlyCopied() (fresh stretch.Ranges) {
+	a := &m.author
+	outbox, _ := m.cfg.Phone.Outbox()
+	a.tally.tend(m.cfg.Store, m.now, outbox)
+	a.copied = a.copied.Intersect(outbox)
+	fresh, a.announced = a.copied.Minus(a.announced), a.copied
+	switch {
+	case !m.serverless():
+		a.stuck, a.progressAt = false, m.running
+	case len(fresh) > 0 || a.copied.Len() == outbox.Len():
+		a.progressAt = m.running
+	case m.running-a.progressAt > stuckAfter && !slices.ContainsFunc(a.parcels, (*parcel).underWay):
+		a.stuck = true
+	}
+	return fresh
+}

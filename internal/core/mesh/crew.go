@@ -1,0 +1,103 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// Every author uses the same few holders, so that one turn on the air carries many authors' writes. There are enough for
+	// an author who is one of them.
+	crewSize = wantedCopies
+	// A holder that has not answered a batch for this long is left out until it does.
+	lateAfter = 2 * time.Second
+	// Each change of crew is a message to every member. So changes are told no more often than this for each member.
+	tellPerMember = 10 * time.Millisecond
+)
+
+// A crew is the holders that a hub advises.
+type crew struct {
+	holders     []event.PhoneID
+	stale       bool            // the members have changed since they were chosen
+	told        []event.PhoneID // what all members were last told
+	tellAt      time.Duration
+	wantedUntil time.Duration // after this, the members all have a server again, and need not be told
+}
+
+func (h *hub) noteFull(l *link, full bool) {
+	h.crew.stale = h.crew.stale || l.seat.full != full
+	l.seat.full = full
+}
+
+func (h *hub) noteAnswer(l *link) {
+	h.crew.stale = h.crew.stale || l.seat.late
+	l.seat.owes, l.seat.late = false, false
+}
+
+// reviewCrew leaves out the holders that are late, and tells the members of any change.
+func (m *Mesh) reviewCrew() {
+	c := &m.hub.crew
+	for _, l := range m.hub.members {
+		if s := l.seat; s.owes && !s.late && m.running-s.owesSince > lateAfter {
+			s.late, c.stale = true, true
+		}
+	}
+	if m.now < c.tellAt || m.now > c.wantedUntil || slices.Equal(c.told, m.crewHolders()) {
+		return
+	}
+	c.told = c.holders
+	c.tellAt = m.now + time.Duration(len(m.hub.members))*tellPerMember
+	message := m.crewMessage()
+	for _, l := range m.hub.members {
+		m.send(l, message)
+	}
+}
+
+func (m *Mesh) crewMessage() *wire.Crew {
+	message := &wire.Crew{Holders: m.crewHolders(), Hubs: []wire.Hub{m.self}}
+	for _, c := range m.known.candidates {
+		if c.answered() && len(message.Hubs) <= usualHubs {
+			message.Hubs = append(message.Hubs, c.Hub)
+		}
+	}
+	return message
+}
+
+// crewHolders is the best member of each ward, then the second best of each, and so on. Two hubs with the same members
+// choose alike, so an author that changes hubs keeps its holders.
+func (m *Mesh) crewHolders() []event.PhoneID {
+	h := &m.hub
+	if !h.crew.stale {
+		return h.crew.holders
+	}
+	able := h.able()
+	var chosen []event.PhoneID
+	ofWard := map[string]int{}
+	for round := 1; round <= crewSize; round++ {
+		for i := 0; i < len(able) && len(chosen) < crewSize; i++ {
+			phone := able[i].Phone
+			if ward := m.wardOf(phone); ofWard[ward] < round && !slices.Contains(chosen, phone) {
+				chosen = append(chosen, phone)
+				ofWard[ward]++
+			}
+		}
+	}
+	h.crew.holders, h.crew.stale = chosen, false
+	return chosen
+}
+
+// able is the members that have room and are answering, the best first. Only an enrolment's newest link counts.
+func (h *hub) able() (able []wire.Hub) {
+	met := map[event.PhoneID]bool{}
+	for _, l := range slices.Backward(h.members) {
+		if !met[l.peer] && !l.seat.full && !l.seat.late {
+			able = append(able, l.seat.self)
+		}
+		met[l.peer] = true
+	}
+	slices.SortFunc(able, wire.Hub.Compare)
+	return able
+}

@@ -1,0 +1,61 @@
+package mesh
+
+import "time"
+
+const (
+	// Remembered hubs get this long to answer before the network is asked, and longer at a large site. There a few phones'
+	// questions are enough, and everyone's at once would fill the channel.
+	discoverAfter    = 500 * time.Millisecond
+	discoverPerPhone = 30 * time.Millisecond
+	// An acting hub looks this often for another group to merge with.
+	discoverEvery = 30 * time.Second
+)
+
+// discovery paces the search for hubs on the local network.
+type discovery struct {
+	searching bool
+	due, gap  time.Duration
+}
+
+// Advertises reports whether the phone should answer a search for hubs. One that is linked to better hubs leaves it to them.
+func (m *Mesh) Advertises() bool {
+	_, better := m.countHubs()
+	return m.working() && len(m.self.Addresses) > 0 && better < usualHubs
+}
+
+// countHubs counts the other phones that are this one's hubs, and those of them that rank above it.
+func (m *Mesh) countHubs() (linked, better int) {
+	for _, c := range m.known.candidates {
+		if c.answered() {
+			linked++
+			if c.Compare(m.self) < 0 {
+				better++
+			}
+		}
+	}
+	return linked, better
+}
+
+// considerDiscovery searches if the phone has no hub, or is itself the best that it knows of.
+func (m *Mesh) considerDiscovery() {
+	d := &m.discovery
+	if !m.serverless() {
+		d.searching = false
+		return
+	}
+	linked, better := m.countHubs()
+	switch {
+	case better > 0 && !m.author.stuck:
+		d.searching = false
+	case !d.searching:
+		wait := discoverAfter + m.spread(time.Duration(m.cfg.Roster.Size())*discoverPerPhone)
+		*d = discovery{searching: true, due: m.now + wait, gap: wait}
+	case m.now >= d.due:
+		m.out.Discover = true
+		d.gap = min(2*d.gap, discoverEvery)
+		if linked >= usualHubs {
+			d.gap = discoverEvery
+		}
+		d.due = m.now + d.gap
+	}
+}

@@ -1,0 +1,117 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/carry"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/pack"
+)
+
+const (
+	maxAssemblyBytes = 4 * stretch.MaxPacked
+	maxAssemblies    = 1024
+	// A phone with less room than this is full: one short write takes about half of it.
+	leastRoom = 1 << 10
+)
+
+// holder is the phone's part in keeping others' writes.
+type holder struct {
+	assemblies []*assembly
+	full       bool
+}
+
+// An assembly is a parcel of which only the first parts have come.
+type assembly struct {
+	name   parcelName
+	data   []byte
+	grewAt time.Duration // by Mesh.running
+}
+
+type parcelName struct {
+	hub    Link
+	member uint64
+	parcel uint32
+}
+
+// full reports whether hubs should leave this phone out of their crews. Once it is full it stays so until a good part of its
+// room is free again, since each change of crew costs a message to every phone.
+func (m *Mesh) full() bool {
+	limit := m.cfg.Phone.CarryLimit()
+	enough := limit / 16
+	if m.holder.full {
+		enough = limit / 4
+	}
+	m.holder.full = limit-m.cfg.Carried.Bytes() < max(enough, leastRoom)
+	return m.holder.full
+}
+
+func (m *Mesh) onForwards(l *link, batch *wire.Forwards) {
+	m.helpUntil = m.now + helpsFor
+	h := &m.holder
+	h.assemblies = slices.DeleteFunc(h.assemblies, func(a *assembly) bool { return m.running-a.grewAt > bulkPatience })
+	answer := &wire.Replies{}
+	for _, f := range batch.Parts {
+		reply := wire.Reply{Member: f.Member, Holder: m.self.Phone, Parcel: f.Part.Parcel}
+		data := h.assemble(parcelName{l.number, f.Member, f.Part.Parcel}, f.Part, m.running)
+		if len(data) == f.Part.Size {
+			reply.Proof = m.hold(data)
+		}
+		if len(data) < f.Part.Size || reply.Proof != nil {
+			reply.Got = len(data)
+		}
+		answer.Replies = append(answer.Replies, reply)
+	}
+	answer.Full = m.full()
+	m.send(l, answer)
+}
+
+// assemble adds a part to its parcel, and returns all of that so far. It returns nil if the part is declined.
+func (h *holder) assemble(name parcelName, part wire.Part, now time.Duration) []byte {
+	var data []byte
+	others := 0
+	h.assemblies = slices.DeleteFunc(h.assemblies, func(a *assembly) bool {
+		if a.name == name {
+			data = a.data
+		} else {
+			others += len(a.data)
+		}
+		return a.name == name
+	})
+	if !validPart(part) || part.Offset != len(data) {
+		return nil
+	}
+	data = append(data, part.Data...)
+	if len(data) == part.Size {
+		return data
+	}
+	if others+part.Size > maxAssemblyBytes || len(h.assemblies) >= maxAssemblies {
+		return nil
+	}
+	h.assemblies = append(h.assemblies, &assembly{name: name, data: data, grewAt: now})
+	return data
+}
+
+// hold checks a parcel and stores it. It returns the proof of that for its author, or nil if the parcel is declined.
+func (m *Mesh) hold(parcel []byte) (proof []byte) {
+	var packed stretch.Stretch
+	if pack.Decode(parcel, &packed) != nil {
+		return nil
+	}
+	author, trusted := m.member(packed.IDs.Phone)
+	if !trusted || author.Phone == m.self.Phone {
+		return nil
+	}
+	chain, err := packed.Open(m.cfg.Site, author.Key)
+	if err != nil {
+		return nil
+	}
+	arrival := carry.Arrival{Packed: packed, Chain: chain, Wall: m.wall, Term: m.cfg.Roster.Highest()}
+	// A phone that may carry nothing, such as one that is retiring, does not vouch even for what it has already.
+	if limit := m.cfg.Phone.CarryLimit(); limit <= 0 || !m.cfg.Carried.Add(arrival, limit) {
+		return nil
+	}
+	return m.holdingProof(author.Phone, m.self.Phone, chain.IDs(), chain.Head)
+}

@@ -1,0 +1,122 @@
+package mesh
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	presentEvery  = 30 * time.Second
+	answerTimeout = 8 * time.Second
+	// A hub is left once so many offers in a row have come to nothing.
+	maxStrikes = 3
+)
+
+// A route is what a member knows of one of its hubs.
+type route struct {
+	hub      wire.Hub
+	crew     []event.PhoneID
+	answered bool // it has named a crew
+
+	told    wire.Present  // what this phone last said of itself
+	dueAt   time.Duration // when it must say so again
+	asking  bool          // the answer has not come
+	askedAt time.Duration // by Mesh.running
+
+	strikes  int
+	struckAt time.Duration             // by Mesh.running; zero if never
+	shunned  map[shunKey]time.Duration // until when a holder is offered nothing of a lane through this hub
+}
+
+// routes lists the links to hubs, in the order in which they are used: by rank, unless one has let the phone down more lately.
+func (m *Mesh) routes() (routes []*link) {
+	for _, l := range m.links {
+		if l.route != nil {
+			routes = append(routes, l)
+		}
+	}
+	slices.SortStableFunc(routes, func(a, b *link) int {
+		return cmp.Or(cmp.Compare(a.route.struckAt, b.route.struckAt), a.route.hub.Compare(b.route.hub))
+	})
+	return routes
+}
+
+// reportPresence tells each hub of any change in this phone, and now and then that it is still there.
+func (m *Mesh) reportPresence() {
+	for _, l := range m.routes() {
+		r := l.route
+		// An idle hub has no use for its own room, which takes some work to find.
+		full := (l.twin == nil || len(m.hub.members) > 1) && m.full()
+		changed := !r.told.Self.Equal(m.self) || r.told.Full != full
+		if r.asking || !changed && (m.now < r.dueAt || !m.needsHubs()) {
+			continue
+		}
+		r.told = wire.Present{Self: m.self, Full: full, Holders: m.author.tally.holders()}
+		r.asking, r.askedAt = true, m.running
+		r.dueAt = m.now + presentEvery - m.spread(presentEvery/4)
+		m.send(l, new(r.told))
+	}
+}
+
+func (m *Mesh) fromHub(l *link, message wire.Message) error {
+	switch message := message.(type) {
+	case *wire.Crew:
+		return m.onCrew(l, message)
+	case *wire.Forwards:
+		m.onForwards(l, message)
+	case *wire.Replies:
+		for _, reply := range message.Replies {
+			m.onReply(l, reply)
+		}
+	default:
+		return errOutOfTurn
+	}
+	return nil
+}
+
+func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
+	if len(crew.Holders) > crewSize || max(len(crew.Hubs), len(crew.Here), len(crew.Away)) > wire.MaxNamed {
+		return errMalformed
+	}
+	r := l.route
+	m.known.changed = m.known.changed || !r.answered
+	r.crew, r.answered, r.asking = crew.Holders, true, false
+	if l.target != nil {
+		l.target.failures = 0
+	}
+	if len(crew.Hubs) > 0 && crew.Hubs[0].Phone == l.peer {
+		r.hub = crew.Hubs[0]
+		m.Discovered(crew.Hubs[1:])
+	}
+	m.author.tally.notePresence(m.now, crew.Here, crew.Away)
+	m.followCrew(l)
+	return nil
+}
+
+// strike notes that an offer through a hub has come to nothing. The next goes through another, if there is one.
+func (m *Mesh) strike(l *link) {
+	r := l.route
+	r.strikes++
+	r.struckAt = m.running
+	r.dueAt = 0 // if it does not answer that either, the link is closed
+	if r.strikes >= maxStrikes && l.target != nil {
+		l.target.demotedUntil = m.now + demotedFor
+		m.known.changed = true
+	}
+}
+
+type shunKey struct {
+	holder event.PhoneID
+	lane   lane
+}
+
+func (r *route) shun(holder event.PhoneID, until time.Duration, lane lane) {
+	if r.shunned == nil {
+		r.shunned = map[shunKey]time.Duration{}
+	}
+	r.shunned[shunKey{holder, lane}] = until
+}

@@ -1,0 +1,159 @@
+package mesh
+
+import (
+	"crypto/hmac"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// A live write that is not copied in this time goes again through another hub. The wait doubles with each failure, so
+	// that a channel which is only full is not filled further.
+	livePatience = 800 * time.Millisecond
+	maxDoublings = 3
+	// Once a live write is copied, its other holders get this long.
+	holderPatience = 5 * time.Second
+	// A part of a backlog or a photo may wait its turn at the hub behind every other phone's.
+	bulkPatience = time.Minute
+	// A holder that declines or does not answer is offered nothing for this long, and is then tried again.
+	shunFor = 10 * time.Second
+	// A slow holder's proof still counts for this long after it was given up on.
+	keepParcelFor = time.Minute
+)
+
+// A parcel is one stretch on its way to some holders. It goes a part at a time, to all of them together.
+type parcel struct {
+	number uint32
+	via    *link
+	lane   lane
+	ids    stretch.Range
+	head   event.Hash
+
+	data    []byte          // nil once nothing more will be sent
+	sent    int             // how much of it has been
+	sentAt  time.Duration   // by Mesh.running
+	waiting []event.PhoneID // the holders that have not answered the last part
+	ready   []event.PhoneID // those that want the next
+}
+
+func (p *parcel) underWay() bool { return len(p.waiting) > 0 }
+
+// sendPart sends the next part, once every holder has answered the last or been given up on.
+func (m *Mesh) sendPart(p *parcel) {
+	if p.underWay() {
+		return
+	}
+	if len(p.ready) == 0 {
+		p.data = nil
+		return
+	}
+	end := min(p.sent+wire.MaxPart, len(p.data))
+	part := wire.Part{Parcel: p.number, Offset: p.sent, Size: len(p.data), Data: p.data[p.sent:end]}
+	p.waiting, p.ready = p.ready, nil
+	p.sent, p.sentAt = end, m.running
+	m.send(p.via, &wire.Offer{To: slices.Clone(p.waiting), Bulk: p.lane != liveLane, Part: part})
+}
+
+func (m *Mesh) onReply(l *link, reply wire.Reply) {
+	a := &m.author
+	i := slices.IndexFunc(a.parcels, func(p *parcel) bool { return p.number == reply.Parcel && p.via == l })
+	if i < 0 {
+		return
+	}
+	p := a.parcels[i]
+	proved := m.takeProof(p, reply)
+	if !slices.Contains(p.waiting, reply.Holder) {
+		return
+	}
+	p.waiting = slices.DeleteFunc(p.waiting, func(holder event.PhoneID) bool { return holder == reply.Holder })
+	switch {
+	case proved:
+	case reply.Got == p.sent && p.sent < len(p.data):
+		p.ready = append(p.ready, reply.Holder)
+	default:
+		// The longer the parcel that it has turned down, the longer the wait, or a photo that fits nowhere would fill the air.
+		l.route.shun(reply.Holder, m.now+shunFor*time.Duration(1+p.sent/wire.MaxPart), p.lane)
+	}
+	m.sendPart(p)
+}
+
+// takeProof counts a copy if the reply proves one.
+func (m *Mesh) takeProof(p *parcel, reply wire.Reply) (proved bool) {
+	if _, trusted := m.member(reply.Holder); !trusted || reply.Holder == m.self.Phone || len(reply.Proof) != proofBytes {
+		return false
+	}
+	if !hmac.Equal(reply.Proof, m.holdingProof(reply.Holder, reply.Holder, p.ids, p.head)) {
+		return false
+	}
+	a := &m.author
+	a.tally.add(reply.Holder, p.ids)
+	if a.copied.Covers(p.ids) {
+		return true
+	}
+	a.copied = a.copied.Union(m.copiedAmong(m.vouched()))
+	if a.copied.Covers(p.ids) {
+		p.via.route.strikes = 0
+		if m.running-p.sentAt <= livePatience {
+			a.timeouts = 0
+		}
+	}
+	return true
+}
+
+// watchParcels gives up on the holders that have not answered in time. The next call of offer then looks for others.
+func (m *Mesh) watchParcels() {
+	a := &m.author
+	for _, p := range a.parcels {
+		if !p.underWay() {
+			continue
+		}
+		waited := m.running - p.sentAt
+		switch {
+		case p.lane == liveLane && !a.copied.Covers(p.ids):
+			if waited > livePatience<<min(a.timeouts, maxDoublings) {
+				a.timeouts++
+				m.strike(p.via)
+				m.abandonLiveParcels(p.via)
+			}
+		case waited > bulkPatience, p.lane == liveLane && waited > holderPatience:
+			for _, holder := range p.waiting {
+				p.via.route.shun(holder, m.now+shunFor+waited, p.lane)
+			}
+			p.waiting = nil
+			m.sendPart(p)
+		}
+	}
+	a.parcels = slices.DeleteFunc(a.parcels, func(p *parcel) bool { return !p.underWay() && m.running-p.sentAt > keepParcelFor })
+}
+
+// followCrew stops waiting for the holders that a hub has left out of its crew, so that they hold up no others.
+func (m *Mesh) followCrew(l *link) {
+	for _, p := range m.author.parcels {
+		if p.via == l && p.lane != liveLane && p.underWay() {
+			p.waiting = slices.DeleteFunc(p.waiting, func(holder event.PhoneID) bool { return !slices.Contains(l.route.crew, holder) })
+			m.sendPart(p)
+		}
+	}
+}
+
+func (p *parcel) abandon() { p.data, p.waiting, p.ready = nil, nil, nil }
+
+func (m *Mesh) abandonParcels(via *link) {
+	for _, p := range m.author.parcels {
+		if p.via == via {
+			p.abandon()
+		}
+	}
+}
+
+func (m *Mesh) abandonLiveParcels(via *link) {
+	for _, p := range m.author.parcels {
+		if p.via == via && p.lane == liveLane {
+			p.abandon()
+		}
+	}
+}

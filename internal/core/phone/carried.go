@@ -1,0 +1,78 @@
+package phone
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/core/carry"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// This file is a holder's side of handing other phones' writes to a server.
+
+const (
+	// Carried writes take at most one part in so many of the budget. They push out the charts that the phone keeps to read.
+	carriedShare = 4
+	lockEvery    = 10 * time.Minute
+)
+
+var errBadRanges = errors.New("ranges of ids that are out of order")
+
+// Carried is the writes that the phone holds for others.
+func (p *Phone) Carried() *carry.Store { return p.carried }
+
+// carryLimit is how many bytes those may take. They fit beside the phone's duty and shares, and are not set against the room
+// for more of either. A rebuild needs that room to make these very writes safe, and only then are they released.
+func (p *Phone) carryLimit() int64 {
+	if p.self().Retiring {
+		return 0
+	}
+	return min(p.cfg.Budget/carriedShare, p.free(event.Span{}))
+}
+
+// reportCarried tells the server of any change in what the phone carries.
+func (p *Phone) reportCarried() {
+	l := p.link
+	if l.carriedTold == p.carried.Version() {
+		return
+	}
+	if l.carriedTold != 0 || len(p.carried.IDs()) > 0 { // a phone that has sent no list is taken to carry nothing
+		p.send(p.carried.Listing())
+	}
+	l.carriedTold = p.carried.Version()
+}
+
+func (p *Phone) onAskCarried(now clock.Now, m *wire.AskCarried) error {
+	if !m.IDs.Valid() {
+		return errBadRanges
+	}
+	p.answer(now, m.Read, &wire.Carried{Stretches: p.carried.Batch(m.IDs)})
+	return nil
+}
+
+// onDropCarried takes a release. As with its duty, the phone heeds only the server that has fenced it, or has revoked it.
+func (p *Phone) onDropCarried(m *wire.DropCarried) error {
+	if !m.IDs.Valid() {
+		return errBadRanges
+	}
+	if p.link.term == p.roster.Highest() || p.link.revoked {
+		p.carried.Drop(m.IDs)
+	}
+	return nil
+}
+
+// tendCarried locks what has been carried for a day, and reports what has been lost to damage.
+func (p *Phone) tendCarried(now clock.Now) {
+	if p.carried.TakeDamaged() > 0 {
+		p.noteDamage("some writes that this phone carried for others are damaged; their other copies stand")
+	}
+	if p.carried.Bytes() == 0 || max(now.Wall-p.lockedAt, p.lockedAt-now.Wall) < lockEvery.Milliseconds() {
+		return
+	}
+	p.lockedAt = now.Wall
+	if key, ok := p.roster.HandoverKey(); ok {
+		p.carried.LockOld(now.Wall, &key, p.cfg.Random)
+	}
+}

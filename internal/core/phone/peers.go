@@ -1,0 +1,95 @@
+package phone
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// This file joins the phone to package mesh, which copies its writes to other phones while it has no server.
+
+// A server that has not answered a ping for this long, beyond what is usual on its link, may be gone. The phone starts to
+// copy to its peers then, well before it would hang up.
+const unservedAfter = time.Second
+
+var errRosterAhead = errors.New("another phone has brought records of the roster that the server may lack")
+
+// Mesh is the phone's dealings with other phones. Its host reports their links to it, and then calls Drain.
+func (p *Phone) Mesh() *mesh.Mesh { return p.mesh }
+
+func (p *Phone) openMesh() {
+	p.mesh = mesh.New(mesh.Config{
+		Site: p.id.Site, Secret: p.id.Secret, Boot: p.outbox.next.Boot, Roster: p.roster, Store: p.store, Carried: p.carried,
+		Phone: meshed{p}, Random: p.cfg.Random,
+	})
+}
+
+func (p *Phone) drainMesh(now clock.Now) {
+	self, listed := p.roster.Member(p.outbox.next.Phone)
+	revoked := self.Revoked || p.link != nil && p.link.revoked
+	var copied stretch.Ranges
+	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{
+		Served: p.served(now),
+		Halted: !listed || revoked || p.id.Token != nil || p.id.retired || p.durability.noRoom,
+	})
+	for id := range copied.All() {
+		if p.outbox.isLocal(id) {
+			p.out.Notices = append(p.out.Notices, Notice{ID: id, State: event.Copied})
+		}
+	}
+}
+
+// served reports whether a server is taking the phone's writes.
+func (p *Phone) served(now clock.Now) bool {
+	l := p.link
+	return l != nil && l.term != 0 && (l.pinged == 0 || now.Mono-l.pinged < unservedAfter+l.slack()/2)
+}
+
+// reportListening tells the server that the phone could be a hub, whenever there is news of that.
+func (p *Phone) reportListening() {
+	l := p.link
+	news := wire.Listening{Self: p.mesh.Self(), Reached: p.mesh.Reached()}
+	if l.term == 0 || len(news.Self.Addresses)+len(l.listening.Self.Addresses) == 0 {
+		return
+	}
+	if !news.Self.Equal(l.listening.Self) || news.Reached != l.listening.Reached {
+		l.listening = news
+		p.send(&news)
+	}
+}
+
+// meshed is the phone as its mesh sees it.
+type meshed struct{ p *Phone }
+
+func (m meshed) Outbox() (all, large stretch.Ranges) { return m.p.outbox.ids, m.p.outbox.largeIDs }
+
+func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
+	w := m.p.outbox.byID[id]
+	if w == nil {
+		return event.Event{}, false
+	}
+	return w.Event, true
+}
+
+func (m meshed) CarryLimit() int64 { return m.p.carryLimit() }
+
+// MergeRoster takes records from a peer. A server has every record that its phones had when it admitted them, and its claim
+// of "whole" rests on that. So a phone that gains one from outside its server's own term goes through the handshake again.
+func (m meshed) MergeRoster(pieces []roster.Piece) error {
+	p := m.p
+	before := p.roster.Vector()
+	err := p.mergeRoster(pieces)
+	for _, gained := range p.roster.Vector().Minus(before) {
+		opener, _ := p.roster.ServerOf(gained.Term)
+		if l := p.link; l != nil && l.server != nil && (opener != *l.server || gained.Term < max(l.term, l.serversTerm)) {
+			p.hangUp(errRosterAhead)
+		}
+	}
+	return err
+}
