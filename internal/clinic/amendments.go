@@ -3,8 +3,10 @@ package clinic
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -49,18 +51,18 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 	case record.PatientType:
 		f, err = s.family(entity.Key)
 		if err == nil {
-			a.addFamily(f)
+			err = a.addFamily(s, f)
 			a.addChains(s, f.read)
 		}
 	case record.UnitType:
-		var d donation
-		d, err = s.donation(entity.Key)
-		for _, b := range d {
-			chart := &amended{key: b.key, struck: b.chains.Together().Struck()}
-			for label := range b.chains {
+		var bags map[string]record.Chains
+		bags, err = s.Blood().Chains(entity.Key)
+		for _, key := range slices.Sorted(maps.Keys(bags)) {
+			chart := &amended{key: key, struck: bags[key].Together().Struck()}
+			for label := range bags[key] {
 				a.charts[Meant(label)] = chart
 			}
-			a.addChains(s, b.chains)
+			a.addChains(s, bags[key])
 		}
 	default:
 		var h record.History
@@ -71,12 +73,15 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 	return a, f, err
 }
 
-func (a *Amendments) addFamily(f *family) {
+func (a *Amendments) addFamily(s Site, f *family) error {
 	charts := map[*person]*amended{}
 	for _, p := range f.people {
 		charts[p] = &amended{key: p.survivor, struck: p.Struck()}
+		if _, err := blood.Review(record.Site(s).NewInbox(event.Entity{}, nil), record.Knowledge{}, p.Of(record.KindTransfusion), nil); err != nil {
+			return err
+		}
 		for _, r := range p.History {
-			if r.Kind == record.KindMerge || r.Kind == record.KindSplit { // either side can undo these, and undo that
+			if r.Kind == record.KindMerge || r.Kind == record.KindSplit || r.Kind == record.KindTransfusion { // either side can undo these, and undo that
 				charts[p].struck[r.ID] = r.Struck
 			}
 		}
@@ -91,6 +96,7 @@ func (a *Amendments) addFamily(f *family) {
 			a.followed[r.ID] = r.Refiled
 		}
 	}
+	return nil
 }
 
 func (a *Amendments) addChains(s Site, read record.Chains) {

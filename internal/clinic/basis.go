@@ -90,17 +90,11 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			}
 			records = append(records, p.Of(record.KindMerge, record.KindSplit)...) // any write is doubted that had not seen those
 		case record.TypeOf(entity) == record.UnitType && slices.Contains(record.CustodyKinds, kind):
-			d, err := s.donation(entity.Key)
+			custody, err := s.Blood().Basis(entity.Key, kind)
 			if err != nil {
 				return basis, err
 			}
-			if kind == record.KindBloodReceive { // the form asks whether this is one of those
-				for _, other := range record.Head(d, record.LeastReach) {
-					records = append(records, record.Head(other.own.Of(record.KindBloodReceive), 1)...)
-				}
-			}
-			h := d.holding(entity.Key).chains.Together()
-			records = slices.Concat(records, standingReceipts(h), record.Knowledge{}.Unreplaced(h.Of(record.CustodyKinds...)))
+			records = append(records, custody...)
 		}
 	}
 	for _, r := range slices.Backward(records) {

@@ -3,6 +3,7 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -37,7 +38,7 @@ func (s Site) caseOf(p person) Case {
 	k := p.passage().Knowledge
 	sum.Allergies = p.allergies()
 	sum.Triage = triage(in, k, p.triages())
-	sum.BloodGroup, sum.GroupWithheld = bloodGroup(in, k, groupingsOf(p.History))
+	sum.BloodGroup, sum.GroupWithheld = blood.PatientGroup(in, k, blood.Groupings(p.History))
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -46,7 +47,7 @@ func TestCareThatWasDoneEarlierReplacesNothingLater(t *testing.T) {
 	equal(t, "signs", readings(p), []string{"BP 70/40", "temp 37"})
 	equal(t, "the last line of history", p.Timeline[len(p.Timeline)-1].Kind, "move")
 	u := unit(t, s)
-	equal(t, "unit", []any{u.Fate, u.LongestOut, len(u.Alerts)}, []any{clinic.FateInStock, (56 * time.Minute).Milliseconds(), 0})
+	equal(t, "unit", []any{u.Fate, u.LongestOut, len(u.Alerts)}, []any{blood.FateInStock, (56 * time.Minute).Milliseconds(), 0})
 }
 
 func TestARegistrationFromPaperOnlyFillsBlanks(t *testing.T) {

@@ -60,12 +60,3 @@ func YearsOf(written string) (years float64, ok bool) {
 	}
 	return 0, false
 }
-
-// IsBloodGroup reports whether a text is understood as an ABO group, with or without its RhD.
-func IsBloodGroup(written string) bool {
-	_, ok := parseGroup(written)
-	return ok
-}
-
-// SameBloodGroup compares groups by their meaning or, where one cannot be read, as they are written.
-func SameBloodGroup(a, b string) bool { return sameGroup(a, b) }

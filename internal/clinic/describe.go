@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -18,7 +19,7 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindDose:        describeDose,
 	record.KindSurgery:     describeSurgery,
 	record.KindAllergy:     describeAllergy,
-	record.KindTransfusion: describeTransfusion,
+	record.KindTransfusion: blood.Describe,
 	record.KindTriage: func(r *record.Record) string {
 		return words.Joined(" ", "Triage", category(r), words.Bracketed(r.Field("scheme")))
 	},
@@ -27,16 +28,12 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindDischarge: func(r *record.Record) string {
 		return words.Joined(" ", words.Capital(whereabouts(r)), words.Labelled("to", r.Field("to")))
 	},
-	record.KindBloodReceive: func(r *record.Record) string {
-		return words.Joined(" ", "Received", r.Field("group"), words.Spaced(r.Field("product")))
-	},
-	record.KindBloodHandover: func(r *record.Record) string {
-		return words.Joined(" ", "Handed over", words.Labelled("to", r.Field("to")))
-	},
-	record.KindBloodReturn:  func(*record.Record) string { return "Back in stock" },
-	record.KindBloodDiscard: func(r *record.Record) string { return words.Joined(": ", "Discarded", r.Field("reason")) },
-	record.KindCorrection:   func(r *record.Record) string { return words.Joined(": ", "Correction", r.Field("reason")) },
-	record.KindAcknowledge:  func(*record.Record) string { return "Alert acknowledged" },
+	record.KindBloodReceive:  blood.Describe,
+	record.KindBloodHandover: blood.Describe,
+	record.KindBloodReturn:   blood.Describe,
+	record.KindBloodDiscard:  blood.Describe,
+	record.KindCorrection:    func(r *record.Record) string { return words.Joined(": ", "Correction", r.Field("reason")) },
+	record.KindAcknowledge:   describeAcknowledgement,
 	record.KindMerge: func(r *record.Record) string {
 		from, into := r.Merged()
 		return words.Joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
@@ -144,18 +141,8 @@ func describeSurgery(r *record.Record) string {
 		words.Labelled("team:", r.Field("team"))))
 }
 
-func describeTransfusion(r *record.Record) string {
-	emergency := ""
-	if r.Field("emergency") == "true" {
-		emergency = "emergency release"
-	}
-	verb := "Transfused"
-	if r.NotDone() {
-		verb = "Not transfused:"
-	}
-	units := words.Joined(" and ", r.Units()...)
-	return words.Joined(", ", words.Joined(" ", verb, words.Labelled("unit", units), words.Labelled("into", r.Key(record.PatientType)), words.Bracketed(unfinished(r))),
-		words.Around("", r.Field("volume_ml"), " ml"), emergency, words.Labelled("reaction:", r.Field("reaction")))
+func describeAcknowledgement(r *record.Record) string {
+	return cmp.Or(words.Labelled("Decided about a hazard:", r.Field("decision")), "Alert acknowledged")
 }
 
 // describeOther looks where free-text records and FHIR resources usually keep their gist.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 )
 
@@ -22,9 +23,9 @@ var slips = []string{
 	donation + "-&>0270061200", donation + "-=G12349865432100", donation + "E0336V00", donation + "H", donation + "-E9999V00",
 }
 
-func unitAs(t *testing.T, s *clinictest.Story, key string) *clinic.Unit {
+func unitAs(t *testing.T, s *clinictest.Story, key string) *blood.Unit {
 	t.Helper()
-	u, err := site(s).Unit(key)
+	u, err := site(s).Blood().Unit(key)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +45,7 @@ func TestASlipInTheProductCodeIsStillTheSameBag(t *testing.T) {
 		s.Offline(2)
 		s.Offline(3)
 		s.Write(1, redCells, "blood_receive", `{"group":"A+","product":"red_cells"}`)
-		check, _ := site(s).CheckTransfusion(slip, "O+", s.Now.UnixMilli(), clinic.DefaultLimits)
+		check, _ := site(s).Blood().CheckTransfusion(slip, "O+", s.Now.UnixMilli())
 		mentions(t, slip, check.Warnings, "Not compatible")
 
 		s.Write(2, "P "+slip, "transfusion", `{}`)
@@ -53,7 +54,7 @@ func TestASlipInTheProductCodeIsStillTheSameBag(t *testing.T) {
 		for _, key := range []string{"P", "Q"} {
 			equal(t, slip+": alerts of "+key, openKinds(patient(t, s, key).Alerts), []string{"unit"})
 		}
-		bags, _ := site(s).Bags(donation)
+		bags, _ := site(s).Blood().Bags(donation)
 		equal(t, slip+": bags", []any{len(bags), bags[0].Key, bags[0].Patients}, []any{1, redCells, []string{"P", "Q"}})
 	}
 }
@@ -91,14 +92,14 @@ func TestALabelThatFitsTwoBagsPutsBothInDoubt(t *testing.T) {
 	s.Write(1, plasma, "blood_receive", `{"group":"O-","product":"plasma"}`)
 	s.Write(1, "P", "register", `{"blood_group":"A+"}`)
 	equal(t, "a code cut short", unitAs(t, s, donation+"-E07").SameAs, plasma)
-	check, _ := site(s).CheckTransfusion(donation, "A+", 0, clinic.DefaultLimits)
+	check, _ := site(s).Blood().CheckTransfusion(donation, "A+", 0)
 	mentions(t, "no code", check.Warnings, "If it is "+plasma+": Not compatible")
 
 	s.Write(1, "P "+donation, "transfusion", `{}`)
 	equal(t, "the label's alerts", openKinds(unitAs(t, s, donation).Alerts), []string{"label"})
 	equal(t, "the patient's", openKinds(patient(t, s, "P").Alerts), []string{"mismatch"})
 	for _, key := range []string{redCells, plasma} {
-		mentions(t, key, unitAs(t, s, key).Cautions(0, clinic.DefaultLimits), "may be the unit that was transfused (P)")
+		mentions(t, key, unitAs(t, s, key).Cautions(0), "may be the unit that was transfused (P)")
 	}
 }
 
@@ -146,7 +147,7 @@ func TestWhatALabelNames(t *testing.T) {
 		{"=<E0336V00", ""}:                 "",
 		{" ", ""}:                          "",
 	} {
-		key, err := site(s).UnitKey(typed[0], typed[1])
+		key, err := site(s).Blood().UnitKey(typed[0], typed[1])
 		equal(t, typed[0], []any{key, err == nil}, []any{want, want != ""})
 	}
 }
@@ -156,11 +157,11 @@ func TestWarningsAtTheFridge(t *testing.T) {
 	s.Write(1, "G1", "blood_receive", `{"expires":"2026-03-01"}`)
 	s.Write(1, "G1", "blood_handover", `{}`)
 	after := func(d time.Duration) int64 { return s.Now.Add(d).UnixMilli() }
-	equal(t, "on its last day", unit(t, s).ReturnWarnings(after(0), clinic.DefaultLimits), []string{})
-	mentions(t, "too warm", unit(t, s).ReturnWarnings(after(time.Hour), clinic.DefaultLimits), "should not go back")
+	equal(t, "on its last day", unit(t, s).ReturnWarnings(after(0)), []string{})
+	mentions(t, "too warm", unit(t, s).ReturnWarnings(after(time.Hour)), "should not go back")
 	s.Write(1, "G1", "blood_return", `{}`)
-	equal(t, "available until midnight", unit(t, s).Available(after(21*time.Hour), clinic.DefaultLimits), true)
-	equal(t, "and after it", unit(t, s).Cautions(after(22*time.Hour), clinic.DefaultLimits), []string{"This unit has expired."})
+	equal(t, "available until midnight", unit(t, s).Available(after(21*time.Hour)), true)
+	equal(t, "and after it", unit(t, s).Cautions(after(22*time.Hour)), []string{"This unit has expired."})
 }
 
 func TestEachUnitOfOneTransfusionIsChecked(t *testing.T) {

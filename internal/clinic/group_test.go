@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 )
@@ -17,11 +18,11 @@ func TestGroupsAreReadAsLabelsWriteThem(t *testing.T) {
 		"B":   {"b", "blood group B"},
 	} {
 		for _, form := range forms {
-			equal(t, form+" is "+meant, clinic.IsBloodGroup(form) && clinic.SameBloodGroup(form, meant), true)
+			equal(t, form+" is "+meant, blood.IsGroup(form) && blood.SameGroup(form, meant), true)
 		}
 	}
 	for _, form := range []string{"0", "A+/-", "O pos or A neg", "A possibly", "A Rh", "ABO", "A/B+", "II", "O-+", "Bombay"} {
-		equal(t, form+" is understood", clinic.IsBloodGroup(form), false)
+		equal(t, form+" is understood", blood.IsGroup(form), false)
 	}
 }
 
@@ -36,7 +37,7 @@ func TestAGroupNeverPassesForCompatibleUnread(t *testing.T) {
 		s := clinictest.New()
 		s.Write(1, "P", "register", `{"blood_group":%q}`, c.patient)
 		s.Write(1, "G1", "blood_receive", `{"group":%q}`, c.unit)
-		said := unit(t, s).Warnings(c.patient, 0, clinic.DefaultLimits)
+		said := unit(t, s).Warnings(c.patient, 0)
 		s.Write(1, "P G1", "transfusion", `{}`)
 		p := patient(t, s, "P")
 		for _, a := range p.Alerts {
@@ -46,7 +47,7 @@ func TestAGroupNeverPassesForCompatibleUnread(t *testing.T) {
 			t.Errorf("%s into %s: the warning and the alert are %q", c.unit, c.patient, said)
 		}
 		for group, r := range map[string]*record.Record{c.patient: p.Timeline[0], c.unit: unit(t, s).Timeline[0]} {
-			equal(t, clinic.Describe(r), strings.Contains(clinic.Describe(r), "Not understood"), !clinic.IsBloodGroup(group))
+			equal(t, clinic.Describe(r), strings.Contains(clinic.Describe(r), "Not understood"), !blood.IsGroup(group))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
@@ -75,7 +76,7 @@ func (j *judge) Use(entity event.Entity, history census.History) (census.Use, er
 	return census.Use{}, nil
 }
 
-// useKinds are the records that say whether a patient is in care, and which units did not suit them.
+// useKinds are the records that say whether a patient is in care, and which of their units are hazards.
 var useKinds = slices.Concat(whereaboutsKinds, record.CustodyKinds)
 
 func (s Site) useOfPatient(key string) (use census.Use, err error) {
@@ -89,34 +90,19 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
 		}
-		if err := mismatches(in, p.knowledge(), *p); err != nil {
+		alerting, err := blood.Review(in, p.knowledge(), p.History, p.keys)
+		if err != nil {
 			return use, err
 		}
-		for _, unit := range p.unsuitedUnits(in.Alerts) {
+		for _, unit := range alerting {
 			use.Charts = slices.Concat(use.Charts, s.Kin(unit))
 		}
 	}
 	return use, nil
 }
 
-// unsuitedUnits gives the units of the transfusions that have an open alert of a mismatch.
-func (p person) unsuitedUnits(alerts []record.Alert) (units []event.Entity) {
-	raised := map[event.ID]bool{}
-	for _, alert := range alerts {
-		if alert.Kind == record.AlertMismatch && !alert.Acknowledged {
-			raised[alert.Events[0]] = true
-		}
-	}
-	for _, r := range p.Of(record.KindTransfusion) {
-		if raised[r.ID] {
-			units = append(units, r.Entities...)
-		}
-	}
-	return slices.DeleteFunc(units, func(e event.Entity) bool { return record.TypeOf(e) != record.UnitType })
-}
-
 func (s Site) useOfUnit(key string) (use census.Use, err error) {
-	units, err := s.Donation(key)
+	units, err := s.Blood().Donation(key)
 	for _, u := range units {
 		if u.InStock() || anyOpen(u.Alerts) {
 			use.Charts = u.Chains
@@ -124,9 +110,6 @@ func (s Site) useOfUnit(key string) (use census.Use, err error) {
 	}
 	return use, err
 }
-
-// InStock reports whether the unit can still be given, whether or not it is in the cold store.
-func (u *Unit) InStock() bool { return u.Fate == FateInStock || u.Fate == FateOut }
 
 func anyOpen(alerts []record.Alert) bool {
 	return slices.ContainsFunc(alerts, func(a record.Alert) bool { return !a.Acknowledged })

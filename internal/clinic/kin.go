@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -24,7 +25,7 @@ func kinship(entity event.Entity) (event.Entity, bool) {
 	case record.PatientType:
 		return event.Entity{Type: record.PatientType, Key: record.KeyOf(entity.Key)}, true
 	case record.UnitType:
-		return event.Entity{Type: record.UnitType, Key: labelOf(entity.Key).donation}, true
+		return event.Entity{Type: record.UnitType, Key: blood.DonationOf(entity.Key)}, true
 	}
 	return entity, false
 }

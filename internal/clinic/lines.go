@@ -60,11 +60,11 @@ func (l *Lines) ofPatient(key string) error {
 }
 
 func (l *Lines) ofUnit(key string) error {
-	bags, err := l.site.donation(key)
-	for _, b := range bags {
-		if slices.ContainsFunc(b.chains.Entities(), func(e event.Entity) bool { return e.Key == key }) {
-			l.chains = b.chains
-			l.timeline = b.chains.Together()
+	bags, err := l.site.Blood().Chains(key)
+	for _, chains := range bags {
+		if slices.ContainsFunc(chains.Entities(), func(e event.Entity) bool { return e.Key == key }) {
+			l.chains = chains
+			l.timeline = chains.Together()
 		}
 	}
 	return err

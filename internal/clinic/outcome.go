@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -17,7 +18,7 @@ type Outcome struct {
 	Stays map[string][]Stay
 	// InDoubt has, under the same key, the allergies that are on another's chart and may be theirs.
 	InDoubt map[string][]Allergy
-	Units   map[string]*Unit
+	Units   map[string]*blood.Unit
 	Orders  []Order // struck ones too, as they were written
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
@@ -32,7 +33,7 @@ func (s Site) Outcome(entity event.Entity) (Outcome, error) {
 	case f != nil:
 		o.addFamily(s, f)
 	case record.TypeOf(entity) == record.UnitType:
-		o.Units, err = s.Donation(entity.Key)
+		o.Units, err = s.Blood().Donation(entity.Key)
 	}
 	return o, err
 }

@@ -1,7 +1,6 @@
 package clinic
 
 import (
-	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic/record"
@@ -71,39 +70,4 @@ func operations(h record.History) record.History {
 		}
 	}
 	return slices.DeleteFunc(h.Of(record.KindSurgery), func(r *record.Record) bool { return gone[r.ID] || gone[r.Ref("addendum_to")] })
-}
-
-// sharedUnits tells a patient's carers when a unit that they gave is recorded in someone else too.
-func sharedUnits(in *record.Inbox, p person) error {
-	units := map[string]*Unit{}
-	byID := map[string]record.Alert{}
-	site := Site(in.Site)
-	site.OnePatient = func(keys []string) (string, []event.Entity) {
-		if slices.ContainsFunc(keys, func(key string) bool { return p.family.wearer(key) != nil }) {
-			return p.family.wearerOfAll(keys), p.family.chains
-		}
-		return Site(in.Site).onePatient(keys)
-	}
-	var given []string
-	for _, r := range p.Of(record.KindTransfusion) {
-		given = append(given, r.Units()...)
-	}
-	for _, key := range given {
-		if units[key] == nil {
-			donation, err := site.Donation(key)
-			if err != nil {
-				return err
-			}
-			maps.Copy(units, donation)
-		}
-		for _, a := range units[key].Alerts {
-			if a.Kind == record.AlertUnit {
-				byID[a.ID] = a
-			}
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		in.Add(byID[id], func() string { return byID[id].Text })
-	}
-	return nil
 }

@@ -3,7 +3,6 @@ package clinic_test
 import (
 	"testing"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 )
@@ -20,9 +19,9 @@ func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
 			s.Write(1, "G1", "blood_receive", bodies[0])
 			s.Write(2, "G1", "blood_receive", bodies[1])
 			equal(t, other, openKinds(unit(t, s).Alerts), []string{record.AlertReceipt})
-			mentions(t, other, unit(t, s).Warnings("O-", s.Now.UnixMilli(), clinic.DefaultLimits), caution)
+			mentions(t, other, unit(t, s).Warnings("O-", s.Now.UnixMilli()), caution)
 			s.Write(3, "G1", "blood_receive", fresh)
-			equal(t, "settled", []any{len(unit(t, s).Alerts), unit(t, s).Available(s.Now.UnixMilli(), clinic.DefaultLimits)}, []any{0, true})
+			equal(t, "settled", []any{len(unit(t, s).Alerts), unit(t, s).Available(s.Now.UnixMilli())}, []any{0, true})
 		}
 	}
 }
@@ -37,7 +36,7 @@ func TestLocalProductCodesAreWhole(t *testing.T) {
 	s := clinictest.New()
 	s.Write(1, donation+"-AXY12VA0", "blood_receive", `{"product":"plasma"}`)
 	s.Write(1, donation+"-AXY12VB0", "blood_receive", `{"product":"plasma"}`)
-	bags, _ := site(s).Bags(donation)
+	bags, _ := site(s).Blood().Bags(donation)
 	equal(t, "bags", len(bags), 2)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -145,7 +146,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	sum.Withdrawn = s.withdrawn(p)
 	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.survivor}, p.History)
 	k := p.passage().Knowledge
-	sum.BloodGroup, sum.GroupWithheld = bloodGroup(in, k, groupingsOf(p.History))
+	sum.BloodGroup, sum.GroupWithheld = blood.PatientGroup(in, k, blood.Groupings(p.History))
 	sum.Rivals = rivals(in, k, p)
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
@@ -178,7 +179,8 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	untimedDoses(in, p.Of(record.KindDose))
 	lateArrivals(in, k, p.History)
 	secondOrders(in, p, drugs.open())
-	err := errors.Join(againstAllergies(in, p, drugs), mismatches(in, k, p), sharedUnits(in, p))
+	_, errBlood := blood.Review(in, k, p.History, p.keys)
+	err := errors.Join(againstAllergies(in, p, drugs), errBlood)
 	in.RaiseTooLarge()
 	sum.Alerts, sum.MoreAlerts = in.Worded()
 	return sum.under(key), err

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -23,9 +24,9 @@ func receivedTwice(first, second string, unaware bool) (s *clinictest.Story, sec
 	return s, secondReceipt
 }
 
-func bagIn(t *testing.T, s *clinictest.Story, code string) *clinic.Unit {
+func bagIn(t *testing.T, s *clinictest.Story, code string) *blood.Unit {
 	t.Helper()
-	u, err := clinic.Site{Read: s.Read, Kin: s.Kin()}.Unit(oneDonation + code)
+	u, err := clinic.Site{Read: s.Read, Kin: s.Kin()}.Blood().Unit(oneDonation + code)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,15 +36,15 @@ func bagIn(t *testing.T, s *clinictest.Story, code string) *clinic.Unit {
 func TestTwoWholeCodesThatNobodyComparedMayBeOneBag(t *testing.T) {
 	s, slip := receivedTwice("E0336V00", "E0363V00", true)
 	u := bagIn(t, s, "E0336V00")
-	equal(t, "in doubt", []any{openKinds(u.Alerts), u.Available(0, clinic.DefaultLimits)}, []any{[]string{record.AlertLabel}, false})
+	equal(t, "in doubt", []any{openKinds(u.Alerts), u.Available(0)}, []any{[]string{record.AlertLabel}, false})
 
 	said := s.Write(1, oneDonation+"E0363V00", "acknowledge", `{"alert":%q}`, u.Alerts[0].ID)
 	u = bagIn(t, s, "E0336V00")
-	equal(t, "said to be two", []any{len(openKinds(u.Alerts)), u.Available(0, clinic.DefaultLimits)}, []any{0, true})
+	equal(t, "said to be two", []any{len(openKinds(u.Alerts)), u.Available(0)}, []any{0, true})
 
 	s.Write(1, oneDonation+"E0363V00", "correction", `{"target":%q}`, said)
 	s.Write(1, oneDonation+"E0363V00", "correction", `{"target":%q}`, slip)
-	equal(t, "said to be one", bagIn(t, s, "E0336V00").Fate, clinic.FateTransfused)
+	equal(t, "said to be one", bagIn(t, s, "E0336V00").Fate, blood.FateTransfused)
 }
 
 func TestTwoProductsOfOneDonationAreTwoBags(t *testing.T) {
@@ -58,6 +59,6 @@ func TestThePartsOfADividedUnitAndBagsThatWereComparedAreTwo(t *testing.T) {
 	for codes, unaware := range map[[2]string]bool{{"E0336VA0", "E0336VB0"}: true, {"E0336V00", "E0363V00"}: false} {
 		s, _ := receivedTwice(codes[0], codes[1], unaware)
 		u := bagIn(t, s, codes[0])
-		equal(t, codes[1], []any{len(u.Alerts), u.Available(0, clinic.DefaultLimits)}, []any{0, true})
+		equal(t, codes[1], []any{len(u.Alerts), u.Available(0)}, []any{0, true})
 	}
 }

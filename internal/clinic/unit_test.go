@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 )
 
-func unit(t *testing.T, s *clinictest.Story) *clinic.Unit {
+func unit(t *testing.T, s *clinictest.Story) *blood.Unit {
 	t.Helper()
-	u, err := site(s).Unit("G1")
+	u, err := site(s).Blood().Unit("G1")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +29,7 @@ func TestAUnitsJourney(t *testing.T) {
 	s.Write(2, "G1", "blood_return", `{}`)
 	s.Offline(3)
 	s.Write(2, "G1", "blood_handover", `{"to":"ward 1"}`)
-	equal(t, "warnings a day later", unit(t, s).Warnings("A+", s.Now.Add(24*time.Hour).UnixMilli(), clinic.DefaultLimits), []string{
+	equal(t, "warnings a day later", unit(t, s).Warnings("A+", s.Now.Add(24*time.Hour).UnixMilli()), []string{
 		"This unit has expired.",
 		"This unit was out for over 30 minutes before it went back to stock.",
 		"This unit has been out of the cold store for over 4 hours.",
@@ -65,14 +66,14 @@ func TestEveryPairOfGroups(t *testing.T) {
 			for _, donor := range groups {
 				rhd := product == "plasma" || strings.HasSuffix(patient, "+") || strings.HasSuffix(donor, "-")
 				want := rhd && slices.Contains(strings.Fields(table[abo(patient)]), abo(donor))
-				u := clinic.Unit{Group: donor, Product: product}
-				equal(t, donor+" "+product+" suits "+patient, len(u.Warnings(patient, 0, clinic.DefaultLimits)) == 0, want)
+				u := blood.Unit{Group: donor, Product: product}
+				equal(t, donor+" "+product+" suits "+patient, len(u.Warnings(patient, 0)) == 0, want)
 			}
 		}
 	}
 	for _, donor := range append(groups, "", "O", "Z+") {
-		u := clinic.Unit{Group: donor}
-		equal(t, donor+" suits an untyped patient", len(u.Warnings("", 0, clinic.DefaultLimits)) == 0, donor == "O-")
+		u := blood.Unit{Group: donor}
+		equal(t, donor+" suits an untyped patient", len(u.Warnings("", 0)) == 0, donor == "O-")
 	}
 }
 
@@ -85,7 +86,7 @@ func TestNoOtherProductPassesForRedCells(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "G1", "blood_receive", `{"group":"O-","product":%q}`, product)
-		equal(t, product, unit(t, s).Warnings("A+", 0, clinic.DefaultLimits), want)
+		equal(t, product, unit(t, s).Warnings("A+", 0), want)
 	}
 }
 
@@ -95,7 +96,7 @@ func TestParseDonation(t *testing.T) {
 		"G123498654321": false, "G123498654312H": false, "G123498654321J": false, "=<E0336V00": false,
 		"=G123498654321": false, "G1234-8654321H": false, "G12é98654321H": false, "": false,
 	} {
-		number, err := clinic.ParseDonation(input)
+		number, err := blood.ParseDonation(input)
 		equal(t, input+" is accepted", err == nil && number == "G123498654321", valid)
 	}
 }
@@ -112,7 +113,7 @@ func TestAProcedureThatWasNotDoneUsesNoUnit(t *testing.T) {
 		s.Write(1, "G1", "blood_receive", `{"group":"A+","product":"red_cells"}`)
 		s.Write(0, "P G1", "transfusion", `{"resourceType":"Procedure","status":%q}`, status)
 		s.Write(0, "P", "surgery", `{"resourceType":"Procedure","status":%q}`, status)
-		u, err := site(s).Unit("G1")
+		u, err := site(s).Blood().Unit("G1")
 		p := patient(t, s, "P")
 		equal(t, status, []any{err, u.Fate, len(p.Alerts), len(p.Transfusions), len(p.Surgeries)}, []any{nil, "in_stock", 0, 0, 0})
 		mentions(t, "its line", []string{clinic.Describe(p.Timeline[1])}, "Not transfused")
@@ -123,7 +124,7 @@ func TestABareTransfusionThatWasNotDoneStaysSo(t *testing.T) {
 	s := clinictest.New()
 	s.Write(1, "G1", "blood_receive", `{"group":"A+"}`)
 	s.Write(0, "P G1", "transfusion", `{"status":"not-done"}`)
-	s.Entries[1].Body = clinic.Bare(&s.Entries[1])
-	u, _ := site(s).Unit("G1")
+	s.Entries[1].Body = blood.Bare(&s.Entries[1])
+	u, _ := site(s).Blood().Unit("G1")
 	equal(t, "fate", u.Fate, "in_stock")
 }

@@ -3,6 +3,7 @@ package clinic
 import (
 	"bytes"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 )
@@ -13,8 +14,8 @@ var forms = map[string][]record.Form{
 	record.KindDose:         {{Field: "given", Fits: record.IsFlag}, {Field: "order", Fits: record.Gives(record.RefOf)}},
 	record.KindSurgery:      {{Field: "start", Fits: record.IsMoment}, {Field: "end", Fits: record.IsMoment}},
 	record.KindTransfusion:  {{Field: "emergency", Fits: record.IsFlag}},
-	record.KindRegister:     {{Field: "blood_group", Fits: isGroup}},
-	record.KindBloodReceive: {{Field: "group", Fits: isGroup}, {Field: "expires", Fits: record.Gives(expiry)}},
+	record.KindRegister:     {{Field: "blood_group", Fits: blood.IsGroupField}},
+	record.KindBloodReceive: {{Field: "group", Fits: blood.IsGroupField}, {Field: "expires", Fits: blood.IsExpiry}},
 	record.KindCorrection:   {{Field: "target", Fits: record.Gives(record.RefOf)}},
 }
 

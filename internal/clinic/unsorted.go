@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -153,7 +154,7 @@ func unsorted(in *record.Inbox, p person, sum *Summary) {
 			unsorted.Records = append(unsorted.Records, r.ID)
 		}
 		sum.Unsorted = append(sum.Unsorted, unsorted)
-		if len(groupingsOf(d.records)) > 0 {
+		if len(blood.Groupings(d.records)) > 0 {
 			sum.withholdGroup()
 		}
 	}

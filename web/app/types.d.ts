@@ -57,6 +57,8 @@ export interface Alert {
   time: number;
   acknowledged: boolean;
   remedy?: string;
+  /** A danger to the patient, which only a decision acknowledges. */
+  hazard?: boolean;
 }
 
 export type Place = { ward: string; bed?: string };
@@ -103,6 +105,8 @@ export interface Summary {
 /** A patient on the board, whose alerts are counted and left out. */
 export interface Row extends Summary {
   open_alerts: number;
+  /** The kinds of those that are hazards. */
+  hazards?: string[];
 }
 
 export interface Order {
@@ -187,7 +191,8 @@ export interface Label {
   patient?: string;
   receiving?: boolean;
   product?: string;
-  moving?: "out" | "back";
+  expires?: unknown;
+  moving?: "out" | "back" | "away";
   /** When that was done, if it is being written up afterwards. */
   at?: number;
 }

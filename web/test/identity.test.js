@@ -129,7 +129,11 @@ test("patients and bags are never mixed up", async (t) => {
   });
 
   await t.test("blood from the site's own donors is recorded, and an expired bag warns at the fridge", async () => {
-    await a.record("Receive", { [number]: "WBB-014", "O-": true, "Whole blood": true, "Expiry date": "2020-03-01" });
+    await a.record(
+      "Receive",
+      { [number]: "WBB-014", "O-": true, "Whole blood": true, "Expiry date": "2020-03-01" },
+      "has expired",
+    );
     await a.press("Find a unit");
     await a.fill({ "Donation number, or the bag's own number": "wbb 014" });
     await a.page.keyboard.press("Enter");

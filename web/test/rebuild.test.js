@@ -159,10 +159,12 @@ test("three browsers rebuild a destroyed server", async (t) => {
       );
     }
     await c.sees("Not compatible: the unit is A+ red cells and the patient is O+.");
-    const open = c.page.getByRole("button", { name: "Acknowledge" });
-    await c.press("Acknowledge");
-    await eventually(async () => assert.equal(await open.count(), 1));
-    await c.press("Acknowledge");
+    const undecided = c.page.getByRole("button", { name: "Decide" });
+    for (const hazards of [3, 2, 1]) {
+      await eventually(async () => assert.equal(await undecided.count(), hazards));
+      await c.record("Decide", { "What was decided": "Observe" });
+    }
+    await c.press("Acknowledge"); // the unit's own alert
     for (const phone of phones) await phone.sees("Nothing to check.");
   });
 

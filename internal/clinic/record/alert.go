@@ -24,6 +24,7 @@ const (
 	AlertLabel    = "label"
 	AlertUntimed  = "untimed"
 	AlertMismatch = "mismatch"
+	AlertUnfit    = "unfit"
 	AlertTooLarge = "too_large"
 	AlertReceipt  = "receipt"
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 )
@@ -24,7 +25,7 @@ func (a *api) board(w http.ResponseWriter, r *http.Request) error {
 
 func (a *api) blood(w http.ResponseWriter, r *http.Request) error {
 	donation := r.URL.Query().Get("donation")
-	return a.list(w, r, a.units, "units", func(unit *row) bool { return donation == "" || clinic.SameDonation(unit.key, donation) })
+	return a.list(w, r, a.units, "units", func(unit *row) bool { return donation == "" || blood.SameDonation(unit.key, donation) })
 }
 
 // list waits for the site to settle before it folds anything, so a read that will be refused costs nothing.
@@ -97,7 +98,7 @@ func foldFamily(site clinic.Site, read event.ChartReader, key string, listed boo
 
 func foldDonation(site clinic.Site, read event.ChartReader, key string, _ bool) (rows []*row, chains []event.Entity, _ error) {
 	site, _ = site.Within(read, clinic.Need{})
-	units, err := site.Donation(key)
+	units, err := site.Blood().Donation(key)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -35,7 +36,7 @@ type chart struct {
 	// Fingerprint is of this entity's own chains, even if others are merged with it.
 	Fingerprint event.Hash      `json:"fingerprint"`
 	Patient     *clinic.Patient `json:"patient,omitempty"`
-	Unit        *clinic.Unit    `json:"unit,omitempty"`
+	Unit        *blood.Unit     `json:"unit,omitempty"`
 	Records     int             `json:"records"`
 
 	complete bool // the reader will not take it early
@@ -309,7 +310,7 @@ func (c *chart) fold(site clinic.Site, read reading) (err error) {
 			c.Patient.Timeline = nil
 		}
 	case record.UnitType:
-		c.Unit, err = site.Unit(c.Key)
+		c.Unit, err = site.Blood().Unit(c.Key)
 		if err == nil {
 			c.timeline = c.Unit.Timeline
 			c.Unit.Timeline = nil

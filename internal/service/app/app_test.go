@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
@@ -160,11 +161,11 @@ func TestAProductCodeIsNeededOnlyToTellUnitsApart(t *testing.T) {
 	a, label := newOffline(t), `{"number":"G123498654321H","patient":"P"}`
 	receive := `{"type":"blood_unit","key":"G123498654321-%s","kind":"blood_receive","body":{}}`
 	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0336V00"))
-	if check := ask[clinic.Check](a, "checkUnit", label); check.Key != "G123498654321-E0336V00" {
+	if check := ask[blood.Check](a, "checkUnit", label); check.Key != "G123498654321-E0336V00" {
 		t.Errorf("got %q", check.Key)
 	}
 	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0701V00"))
-	if check := ask[clinic.Check](a, "checkUnit", label); check.Key != "G123498654321" || !strings.Contains(check.Warnings[0], "could be") {
+	if check := ask[blood.Check](a, "checkUnit", label); check.Key != "G123498654321" || !strings.Contains(check.Warnings[0], "could be") {
 		t.Errorf("it guessed between two units: %+v", check)
 	}
 }
@@ -173,7 +174,7 @@ func TestReceivingAUnitAgainDrawsAWarning(t *testing.T) {
 	a := newOffline(t)
 	warnings := func(code string) string {
 		label := fmt.Sprintf(`{"number":"G123498654321H","code":%q,"receiving":true}`, code)
-		return strings.Join(ask[clinic.Check](a, "checkUnit", label).Warnings, " ")
+		return strings.Join(ask[blood.Check](a, "checkUnit", label).Warnings, " ")
 	}
 	first := warnings("")
 	ask[event.ID](a, "write", `{"type":"blood_unit","key":"G123498654321-E0336V00","kind":"blood_receive","body":{"group":"AB+","product":"red_cells"}}`)

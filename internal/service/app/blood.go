@@ -2,8 +2,12 @@ package app
 
 import (
 	"cmp"
+	"encoding/json"
+
+	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 )
 
 // A Label is what was typed or scanned from a blood unit, and what is about to be done with it. If nothing is, the unit is only looked up.
@@ -14,14 +18,16 @@ type Label struct {
 	// Receiving says that the unit is about to be taken into stock, as Product.
 	Receiving bool   `json:"receiving"`
 	Product   string `json:"product"`
-	// Moving says that the unit whose key is Number is about to go "out" of the cold store, or "back" to it.
+	// Expires is the receipt's field of that name.
+	Expires json.RawMessage `json:"expires"`
+	// Moving says that the unit whose key is Number is about to go "out" of the cold store, "back" to it, or to be thrown "away".
 	Moving string `json:"moving"`
 	// At is when that was done, in Unix milliseconds, if it is being written up afterwards.
 	At int64 `json:"at"`
 }
 
 // label gives the key that a label names, and the reasons not to go ahead.
-func (c *check) label(label Label) (found clinic.Check, err error) {
+func (c *check) label(label Label) (found blood.Check, err error) {
 	if label.Patient == "" && label.Moving == "" && !label.Receiving {
 		return c.lookUp(label.Number)
 	}
@@ -37,27 +43,27 @@ func (c *check) label(label Label) (found clinic.Check, err error) {
 	return found, err
 }
 
-func (c *check) typedLabel(label Label, at int64) (found clinic.Check, err error) {
+func (c *check) typedLabel(label Label, at int64) (found blood.Check, err error) {
 	site := c.site()
-	key, err := site.UnitKey(label.Number, label.Code)
+	key, err := site.Blood().UnitKey(label.Number, label.Code)
 	if err != nil {
 		return found, err
 	}
 	if label.Receiving {
-		found, err = site.CheckReceipt(key, label.Product)
+		found, err = site.Blood().CheckReceipt(key, label.Product, blood.Expiry(gjson.ParseBytes(label.Expires), site.Zone), at)
 	} else {
 		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
-		found, err = site.CheckTransfusion(key, who.BloodGroup, at, clinic.DefaultLimits)
+		found, err = site.Blood().CheckTransfusion(key, who.BloodGroup, at)
 		found.Warnings = append(found.Warnings, c.doubtsOfPatient(who)...)
 	}
-	found.Warnings = append(found.Warnings, clinic.Unchecked(label.Number)...)
+	found.Warnings = append(found.Warnings, blood.Unchecked(label.Number)...)
 	return found, err
 }
 
 // lookUp fetches a donation if need be, and warns only that the phone may lack some of it.
-func (c *check) lookUp(number string) (found clinic.Check, err error) {
+func (c *check) lookUp(number string) (found blood.Check, err error) {
 	site := c.site()
-	found.Key, err = site.UnitKey(number, "")
+	found.Key, err = site.Blood().UnitKey(number, "")
 	if err != nil {
 		return found, err
 	}
@@ -68,26 +74,29 @@ func (c *check) lookUp(number string) (found clinic.Check, err error) {
 	return found, nil
 }
 
-func checkMovement(site clinic.Site, label Label, now int64) (clinic.Check, error) {
-	u, err := site.Unit(label.Number)
+func checkMovement(site clinic.Site, label Label, now int64) (blood.Check, error) {
+	u, err := site.Blood().Unit(label.Number)
 	if err != nil {
-		return clinic.Check{}, err
+		return blood.Check{}, err
 	}
-	if label.Moving == "back" {
-		return clinic.Check{Key: u.Key, Warnings: u.ReturnWarnings(now, clinic.DefaultLimits)}, nil
+	switch label.Moving {
+	case "away":
+		return blood.Check{Key: u.Key, Warnings: u.DiscardWarnings()}, nil
+	case "back":
+		return blood.Check{Key: u.Key, Warnings: u.ReturnWarnings(now)}, nil
 	}
-	return clinic.Check{Key: u.Key, Warnings: u.Cautions(now, clinic.DefaultLimits)}, nil
+	return blood.Check{Key: u.Key, Warnings: u.Cautions(now)}, nil
 }
 
 // A Bag is a unit in a list.
 type Bag struct {
-	*clinic.Unit
+	*blood.Unit
 	Cautions   []string `json:"cautions"`
 	Recipients []Match  `json:"recipients"`
 }
 
-func (a *App) bag(u *clinic.Unit) Bag {
-	bag := Bag{Unit: u, Cautions: u.Cautions(a.siteNow(), clinic.DefaultLimits), Recipients: []Match{}}
+func (a *App) bag(u *blood.Unit) Bag {
+	bag := Bag{Unit: u, Cautions: u.Cautions(a.siteNow()), Recipients: []Match{}}
 	for _, key := range u.Patients {
 		bag.Recipients = append(bag.Recipients, matchOf(a.files().Card(patient(key))))
 	}
@@ -97,12 +106,12 @@ func (a *App) bag(u *clinic.Unit) Bag {
 // donation gives every unit of the donation that a number, a scan or a key names, whatever has become of it.
 func (a *App) donation(number string) ([]Bag, error) {
 	site := a.site()
-	key, err := site.UnitKey(number, "")
+	key, err := site.Blood().UnitKey(number, "")
 	bags := []Bag{}
 	if err != nil || len(site.Kin(unit(key))) == 0 {
 		return bags, err
 	}
-	units, _ := site.Bags(key) // reading the chart cache cannot fail
+	units, _ := site.Blood().Bags(key) // reading the chart cache cannot fail
 	for _, u := range units {
 		u.Timeline = nil
 		bags = append(bags, a.bag(u))

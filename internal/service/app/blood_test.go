@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -24,7 +24,7 @@ func (a offline) writeUnit(key, kind, body string) event.ID {
 // checks wants a label to name a key, with one warning that has some words, or with none.
 func (a offline) checks(code, use, key, warning string) {
 	a.t.Helper()
-	got := ask[clinic.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH","code":%q,%s}`, donation, code, use))
+	got := ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH","code":%q,%s}`, donation, code, use))
 	if got.Key != key || len(got.Warnings) != min(len(warning), 1) || !strings.Contains(strings.Join(got.Warnings, ""), warning) {
 		a.t.Errorf("code %q gives %+v, want %s and %q", code, got, key, warning)
 	}

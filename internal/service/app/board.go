@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -15,6 +16,10 @@ import (
 )
 
 const boardKey = "board"
+
+// storedBoard is a board in its store. It is compressed, since most of it is alerts that say nearly the same.
+// Releases up to 0.6.0 stored the board itself.
+type storedBoard struct{ Packed []byte }
 
 // A board is the folded state of the ward's patients and of the blood that is in use. It is stored, so that the app
 // opens without folding anything.
@@ -34,13 +39,13 @@ type board struct {
 // A line is a patient's or a unit's state, with only the alerts that are still open.
 type line struct {
 	Patient *clinic.Summary
-	Unit    *clinic.Unit
+	Unit    *blood.Unit
 	Alerts  []record.Alert
 }
 
 func loadBoard(st store.Store) *board {
 	b := &board{}
-	if pack.Load(st, boardKey, b) != nil {
+	if b.read(st) != nil {
 		b = &board{Lines: map[event.Entity]line{}}
 	}
 	b.later = map[event.Entity]time.Duration{}
@@ -50,6 +55,16 @@ func loadBoard(st store.Store) *board {
 	b.stale = map[event.Entity]bool{}
 	b.inherited = slices.Collect(maps.Keys(b.Lines))
 	return b
+}
+
+func (b *board) read(st store.Store) error {
+	const mostBytes = 64 << 20
+	var stored storedBoard
+	if err := pack.Load(st, boardKey, &stored); err != nil || stored.Packed == nil {
+		return pack.Load(st, boardKey, b)
+	}
+	encoded, err := pack.Inflate(stored.Packed, mostBytes)
+	return cmp.Or(err, pack.DecodeStored(encoded, b))
 }
 
 // recheck has one inherited line folded again, if nothing more pressing waits.
@@ -62,7 +77,7 @@ func (b *board) recheck() {
 
 // save gives the number of bytes that it stored.
 func (b *board) save(st store.Store) int {
-	record := pack.Record(b)
+	record := pack.Record(storedBoard{Packed: pack.Deflate(pack.Encode(b))})
 	st.Put(boardKey, record)
 	return len(record)
 }
@@ -145,16 +160,16 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 	delete(b.stale, entity)
 	switch record.TypeOf(entity) {
 	case record.UnitType:
-		units, _ := site.Donation(entity.Key)
+		units, _ := site.Blood().Donation(entity.Key)
 		for _, u := range units {
 			b.tie(entity, u.Chains)
 			delete(b.stale, unit(u.Key))
-			b.putUnit(u)
-			for _, key := range u.Patients { // whether it suited them may have changed
-				if files.Card(patient(key)).Depth == chartcache.Full {
-					b.stale[patient(key)] = true
+			for _, r := range u.Timeline { // its patients' hazards may have changed
+				if given := patient(r.Key(record.PatientType)); given.Key != "" && files.Card(given).Depth == chartcache.Full {
+					b.stale[given] = true
 				}
 			}
+			b.putUnit(u)
 		}
 	case record.PatientType:
 		followed := b.follows(entity, files)
@@ -195,7 +210,7 @@ func (b *board) recheckUnits(site clinic.Site, chains []event.Entity, files *cha
 				continue
 			}
 			for _, given := range unitsGiven([]*record.Record{record.NewRecord(&e)}) {
-				units, _ := site.Donation(given.Key)
+				units, _ := site.Blood().Donation(given.Key)
 				for _, u := range units {
 					b.putUnit(u)
 				}
@@ -204,7 +219,7 @@ func (b *board) recheckUnits(site clinic.Site, chains []event.Entity, files *cha
 	}
 }
 
-func (b *board) putUnit(u *clinic.Unit) {
+func (b *board) putUnit(u *blood.Unit) {
 	entity := unit(u.Key)
 	delete(b.Lines, entity)
 	if u.SameAs != "" {
@@ -225,7 +240,7 @@ func (b *board) putPatient(s clinic.Summary, ward string) {
 	if s.MergedInto != "" {
 		return
 	}
-	s.Alerts = slices.DeleteFunc(openAlerts(s.Alerts), ofSharedUnit) // which its unit's line has; see sharedUnits
+	s.Alerts = openAlerts(s.Alerts)
 	if concerns(s, ward) {
 		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts}
 	}
@@ -256,37 +271,13 @@ func openAlerts(alerts []record.Alert) []record.Alert {
 	return slices.DeleteFunc(alerts, func(a record.Alert) bool { return a.Acknowledged })
 }
 
-func ofSharedUnit(a record.Alert) bool { return a.Kind == record.AlertUnit }
-
-// sharedUnits gives the alerts of units that went to several patients, by the band of each of those.
-func (b *board) sharedUnits() map[string][]record.Alert {
-	alerts := map[string][]record.Alert{}
-	for _, l := range b.Lines {
-		if i := slices.IndexFunc(l.Alerts, ofSharedUnit); i >= 0 && l.Unit != nil {
-			for _, key := range l.Unit.Patients {
-				alerts[record.KeyOf(key)] = append(alerts[record.KeyOf(key)], l.Alerts[i])
-			}
-		}
-	}
-	return alerts
-}
-
 // wardBoard gives the ward's patients, most urgent first.
 func (a *App) wardBoard() []clinic.Summary {
 	var all []clinic.Summary
-	shared := a.board.sharedUnits()
 	for _, l := range a.board.Lines {
-		if l.Patient == nil {
-			continue
+		if l.Patient != nil {
+			all = append(all, *l.Patient)
 		}
-		s := *l.Patient
-		var ofUnits []record.Alert
-		for _, key := range s.Keys {
-			ofUnits = append(ofUnits, shared[record.KeyOf(key)]...)
-		}
-		slices.SortFunc(ofUnits, func(a, b record.Alert) int { return cmp.Compare(a.ID, b.ID) })
-		s.Alerts = append(slices.Clip(s.Alerts), slices.CompactFunc(ofUnits, func(a, b record.Alert) bool { return a.ID == b.ID })...)
-		all = append(all, s)
 	}
 	return clinic.Board(all, a.host.Status().Self.Ward)
 }
@@ -295,12 +286,19 @@ func (a *App) wardBoard() []clinic.Summary {
 type Row struct {
 	clinic.Summary
 	OpenAlerts int `json:"open_alerts"`
+	// Hazards are the kinds of those that are dangers to the patient.
+	Hazards []string `json:"hazards,omitempty"`
 }
 
 func (a *App) rows() []Row {
 	rows := []Row{}
 	for _, s := range a.wardBoard() {
 		row := Row{Summary: s, OpenAlerts: len(s.Alerts)}
+		for _, alert := range s.Alerts {
+			if alert.Hazard && !slices.Contains(row.Hazards, alert.Kind) {
+				row.Hazards = append(row.Hazards, alert.Kind)
+			}
+		}
 		row.Alerts = []record.Alert{}
 		rows = append(rows, row)
 	}

@@ -68,7 +68,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 }
 
 func (a *App) unitChart(q Query) UnitChart {
-	u, _ := a.site().Unit(q.Key)
+	u, _ := a.site().Blood().Unit(q.Key)
 	a.open = opening(u.Chains, u.Timeline)
 	a.open.related = append(a.open.related, u.PatientChains...)
 	a.fetch(a.open.entities)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
@@ -116,8 +117,8 @@ func isMissingAllergy(e event.Entry) bool {
 
 // doubtsOfUnit says so if the phone cannot tell whether a unit has been used.
 func (c *check) doubtsOfUnit(key string) []string {
-	u, _ := c.site().Unit(key) // reading the chart cache cannot fail
-	used := u.Fate == clinic.FateTransfused || u.Fate == clinic.FateDiscarded
+	u, _ := c.site().Blood().Unit(key) // reading the chart cache cannot fail
+	used := u.Fate == blood.FateTransfused || u.Fate == blood.FateDiscarded
 	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {
 		return []string{partOfUnit}
 	}

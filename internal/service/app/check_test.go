@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -33,7 +33,7 @@ func (a offline) allDoseWarnings(key, drug string) string {
 
 func (a offline) unitWarnings(use string) string {
 	a.t.Helper()
-	return strings.Join(ask[clinic.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH",%s}`, donation, use)).Warnings, " ")
+	return strings.Join(ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH",%s}`, donation, use)).Warnings, " ")
 }
 
 // allergyInABacklog gives an app with a form open, whose engine has been sent an allergy in one large run.
@@ -158,7 +158,7 @@ func TestAPhoneThatNeverMetAUnitAsksTheServerOrSaysThatItCannotTell(t *testing.T
 				t.Errorf("online: %v; its number finds %+v, and %q", online, found, lacks)
 			}
 			other := `{"number":"WBB-014","receiving":true}`
-			if got := ask[clinic.Check](a, "checkUnit", other).Warnings; online != (len(got) == 0) {
+			if got := ask[blood.Check](a, "checkUnit", other).Warnings; online != (len(got) == 0) {
 				t.Errorf("online: %v; a new unit draws %q", online, got)
 			}
 		})
@@ -178,7 +178,7 @@ func TestAFormSaysThatThePhoneIsBehindOnWhatItIsCheckedAgainst(t *testing.T) {
 			moving := fmt.Sprintf(`{"number":%q,"moving":"out"}`, redCells)
 			return []string{
 				a.doseWarnings("P-1", "morphine"), a.unitWarnings(`"patient":"P-1"`),
-				strings.Join(ask[clinic.Check](a, "checkUnit", moving).Warnings, " "),
+				strings.Join(ask[blood.Check](a, "checkUnit", moving).Warnings, " "),
 			}
 		}
 		if got := all(); strings.Join(got, "") != "" {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -130,7 +131,7 @@ func (h *hospital) view(ward string) view {
 	}
 	v.board = rows(clinic.Board(all, ward))
 	for _, key := range h.units {
-		if must(truth.Unit(key)).InStock() {
+		if must(truth.Blood().Unit(key)).InStock() {
 			v.units = append(v.units, key)
 		}
 	}
@@ -151,7 +152,7 @@ func (a offline) differences(want view, strict bool, charts ...string) (found []
 	lacks := ask[Status](a, "status", "null").Lacks
 	differs("the board: "+lacks, rows(foldedBoard(a.App)), want.board, lacks != "")
 	var units []string
-	for _, u := range ask[[]clinic.Unit](a, "units", "null") {
+	for _, u := range ask[[]blood.Unit](a, "units", "null") {
 		units = append(units, u.Key)
 	}
 	slices.Sort(units)

@@ -35,6 +35,14 @@ func (a *App) inbox() []Notice {
 			notices = append(notices, Notice{Alert: &alert, About: a.about(entity), Entity: alert.Entity, Text: alert.Text, Time: alert.Time})
 		}
 	}
+	// A unit that went to two patients is a hazard for each. While the ward has one of those, the unit's own alert adds nothing.
+	hazards := map[string]bool{}
+	for _, n := range notices {
+		if n.Alert != nil && n.Alert.Hazard {
+			hazards[n.Alert.ID] = true
+		}
+	}
+	notices = slices.DeleteFunc(notices, func(n Notice) bool { return n.Alert != nil && !n.Alert.Hazard && hazards[n.Alert.ID] })
 	late := func(n Notice) int {
 		if n.Alert != nil && n.Alert.Kind == record.AlertLate {
 			return 1

@@ -18,7 +18,7 @@ func chartsOf(site clinic.Site, entity event.Entity) ([]clinic.Case, []event.Ent
 	if record.TypeOf(entity) == record.PatientType {
 		return site.Cases(entity.Key)
 	}
-	units, err := site.Donation(entity.Key)
+	units, err := site.Blood().Donation(entity.Key)
 	var donation clinic.Case
 	listed := map[event.ID]bool{} // a bag is given under each of its labels
 	for _, unit := range units {

@@ -172,7 +172,7 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 	}
 	base := view.Site(KinOf(view.Named()))
 	site, _ := base.Within(view.Charts, clinic.Need{})
-	units, err := site.Donation(q.Donation)
+	units, err := site.Blood().Donation(q.Donation)
 	if err != nil {
 		return Answer{}, err
 	}

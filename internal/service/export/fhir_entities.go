@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -150,9 +151,9 @@ func encounter(id string, p clinic.Summary, period object) object {
 	})
 }
 
-func product(u *clinic.Unit, now int64) object {
+func product(u *blood.Unit, now int64) object {
 	status := "unavailable"
-	if u.Available(now, clinic.DefaultLimits) {
+	if u.Available(now) {
 		status = "available"
 	}
 	return resource("BiologicallyDerivedProduct", keyID(u.Key), object{

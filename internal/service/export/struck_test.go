@@ -33,7 +33,7 @@ func TestExportsStrikeWhatTheChartStrikes(t *testing.T) {
 	}{
 		"on both":            {func(s *clinictest.Story, id event.ID) { correct(s, "P G1", id) }, true},
 		"on the patient":     {func(s *clinictest.Story, id event.ID) { correct(s, "P", id) }, true},
-		"on the unit":        {func(s *clinictest.Story, id event.ID) { correct(s, "G1", id) }, false},
+		"on the unit":        {func(s *clinictest.Story, id event.ID) { correct(s, "G1", id) }, true},
 		"on another patient": {func(s *clinictest.Story, id event.ID) { correct(s, "Q", id) }, false},
 		"on a duplicate":     {func(s *clinictest.Story, id event.ID) { correct(s, "Q", id); merge(s) }, true},
 		"on a former one":    {func(s *clinictest.Story, id event.ID) { correct(s, "Q", id); correct(s, "Q", merge(s)) }, false},

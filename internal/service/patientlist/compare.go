@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -67,7 +68,7 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 	check(sex, clinic.SexOf(p.Fields[sex]) == clinic.SexOf(c.Sex))
 	check(age, words.Fold(p.Fields[age]) == words.Fold(c.Age))
 	check(born, p.Fields[born] == c.Born)
-	check(bloodGroup, clinic.SameBloodGroup(p.Fields[bloodGroup], c.BloodGroup))
+	check(bloodGroup, blood.SameGroup(p.Fields[bloodGroup], c.BloodGroup))
 	for _, listed := range p.allergies() {
 		if !slices.ContainsFunc(c.Allergies, func(a clinic.Allergy) bool { return words.Fold(a.Substance) == words.Fold(listed.Substance) }) {
 			found = append(found, "allergy to "+listed.Substance)

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -176,7 +176,7 @@ func isBlank(meaning, cell string) bool {
 }
 
 func readGroup(cell string) (string, error) {
-	if !clinic.IsBloodGroup(cell) {
+	if !blood.IsGroup(cell) {
 		return "", fmt.Errorf("%q is not a blood group such as O+ or AB-", cell)
 	}
 	return cell, nil

@@ -19,7 +19,7 @@ const labelFields = () => [
 /**
  * Checks the label's number, and gives the rest of the form apart.
  * @param {Body} filled
- * @param {{ patient?: string, receiving?: boolean, product?: string }} [use] What to warn of: giving it to a patient, or receiving it.
+ * @param {{ patient?: string, receiving?: boolean, product?: string, expires?: Body[string] }} [use] What to warn of: giving it to a patient, or receiving it.
  */
 async function checkLabel({ number, code = "", ...body }, use) {
   const label = { number: String(number), code: String(code), at: Number(body.at ?? 0), ...use };
@@ -29,8 +29,10 @@ async function checkLabel({ number, code = "", ...body }, use) {
 export function receiveForm() {
   /** @param {Body} filled */
   const prepare = async ({ last_day, ...filled }) => {
-    filled.expires ??= last_day; // which lasts to the end of that day
-    const { key, body, warnings } = await checkLabel(filled, { receiving: true, product: String(filled.product) });
+    if (last_day && filled.expires) throw new Error("Give the expiry once: its date, or its date and time");
+    const expires = filled.expires ?? last_day; // a date lasts to the end of that day
+    const receipt = { receiving: true, product: String(filled.product), expires };
+    const { key, body, warnings } = await checkLabel({ ...filled, expires }, receipt);
     return { entity: bloodUnit(key), body, warnings };
   };
   const fields = [
@@ -76,9 +78,9 @@ function unitForm({ key: label, same_as, group, product }, form) {
 }
 
 /**
- * Warns of a unit that should not leave the cold store, or go back to it, when that was done.
+ * Warns of a unit that should not leave the cold store, go back to it, or be thrown away, when that was done.
  * @param {Unit} unit
- * @param {"out" | "back"} moving
+ * @param {"out" | "back" | "away"} moving
  * @returns {Form["prepare"]}
  */
 const checkMovement = (unit, moving) => async (body) => {
@@ -99,5 +101,7 @@ export function returnForm(unit) {
 }
 
 /** @param {Unit} unit */
-export const discardForm = (unit) =>
-  unitForm(unit, { title: "Discard", kind: "blood_discard", fields: [text("reason", "Why", required)] });
+export function discardForm(unit) {
+  const fields = [text("reason", "Why", required)];
+  return unitForm(unit, { title: "Discard", kind: "blood_discard", fields, prepare: checkMovement(unit, "away") });
+}

@@ -13,6 +13,14 @@ import { chartScreen } from "./chart.js";
 
 const rowsAtATime = 40;
 
+/** @type {Record<string, string>} */
+const hazardNames = {
+  allergy: "a drug matches an allergy",
+  mismatch: "blood of the wrong group was given",
+  unfit: "unfit blood was given",
+  unit: "a unit is recorded in another patient too",
+};
+
 /**
  * The doses that are due now or, if there are none, the next one.
  * @param {Summary} patient
@@ -40,6 +48,7 @@ function row(patient, ward) {
       h("small", {}, dotted(bedOf(patient, ward), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
       dueLine(patient),
+      patient.hazards?.map((kind) => h("small", { class: "danger" }, `Hazard: ${hazardNames[kind] ?? kind}`)),
       patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
       patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
     ),

@@ -2,6 +2,7 @@
 import { h } from "../../common/dom.js";
 import { addendumForm } from "../forms/care.js";
 import { correctionForm } from "../forms/correction.js";
+import { decideButton } from "../forms/decision.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { stateTag } from "../standing.js";
@@ -27,7 +28,9 @@ export function caveats(page) {
   const more = late.length - lateAtATime;
   return [
     !(mixed && page.complete) && h("p", { class: page.complete ? "lacks" : "lacks caution" }, page.lacks),
-    ...conflicts.map((alert) => h("p", { class: "problem" }, alertText(alert))),
+    ...conflicts.map((alert) =>
+      h("p", { class: "problem" }, alertText(alert), alert.hazard && [h("br"), decideButton(alert)]),
+    ),
     ...late.slice(-lateAtATime).map((alert) => h("p", { class: "lacks caution" }, alert.text)),
     more > 0 && h("p", { class: "lacks caution" }, `${more} more that arrived late: see the inbox.`),
   ];

@@ -1,6 +1,7 @@
-// Conflicts, late arrivals and refused writes, each of which stays until someone acknowledges it.
+// Conflicts, late arrivals and refused writes, each of which stays until someone acknowledges it, or decides a hazard.
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
+import { decideButton } from "../forms/decision.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
 import { button, empty } from "../parts.js";
@@ -42,7 +43,7 @@ function card(notice) {
       "div",
       { class: "grid" },
       button("Open chart", () => open(screen(entity.key))),
-      button("Acknowledge", () => acknowledge(notice, form)),
+      alert?.hazard ? decideButton(alert) : button("Acknowledge", () => acknowledge(notice, form)),
     ),
   );
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -199,7 +200,7 @@ func (c *Cache) makeBare(card *Card) {
 	}
 	var canonical []byte
 	for _, e := range c.stamps(card.Entity) {
-		e.Body = clinic.Bare(&e)
+		e.Body = blood.Bare(&e)
 		canonical = e.Append(canonical)
 	}
 	if _, readable := c.decoded.charts[card.Entity]; readable {

@@ -1,11 +1,8 @@
-package clinic
+package blood
 
 import (
 	"cmp"
 	"slices"
-	"time"
-
-	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
@@ -39,6 +36,8 @@ type Unit struct {
 	// UnreadExpires is an expiry that was not understood, as it was written. Expires is then zero. A stored board does
 	// without it until the unit is folded again.
 	UnreadExpires string `json:"unread_expires,omitempty" cbor:"-"`
+	// Unreceived says that no receipt of it stands.
+	Unreceived bool `json:"unreceived,omitempty"`
 	// Keys lists every label that the unit's records were written under. SameAs is its own, if that is not Key.
 	Keys   []string `json:"keys,omitempty"`
 	SameAs string   `json:"same_as,omitempty"`
@@ -51,10 +50,22 @@ type Unit struct {
 	// PatientChains are those that say whether it went to one patient, if it went to several wristbands.
 	PatientChains []event.Entity `json:"-" cbor:"-"`
 
-	zone    *time.Location  // in which an expiry date ends; nil for UTC
-	bands   map[string]bool // of its Patients
-	untimed bool            // the time of a handover or a return was not understood
+	bag       *bag
+	groups    []string        // each that its receipts give
+	bands     map[string]bool // of its Patients
+	untimed   bool            // the time of a handover or a return was not understood
+	discarded []fault
+	given     map[event.ID]transfused
 }
+
+// transfused is what a unit's chart says of one of its transfusions.
+type transfused struct {
+	stands, struck bool
+	faults         []fault // of the unit at that time
+}
+
+// InStock reports whether the unit can still be given, whether or not it is in the cold store.
+func (u *Unit) InStock() bool { return u.Fate == FateInStock || u.Fate == FateOut }
 
 // Unit folds the chart of the bag that a label is taken for.
 func (s Site) Unit(key string) (*Unit, error) {
@@ -88,30 +99,51 @@ func (s Site) Donation(key string) (map[string]*Unit, error) {
 	return units, nil
 }
 
-func (s Site) unit(b *bag) *Unit {
+// state folds what the bag holds and what became of it, once. The result has no alerts, and must not be changed.
+func (b *bag) state() *Unit {
+	if b.folded != nil {
+		return b.folded
+	}
 	h := b.chains.Together()
 	h.Refile()
-	u := &Unit{Key: b.key, Keys: b.keys(), Fate: FateUnknown, Timeline: h, MaybeUsed: b.maybeUsed(), zone: s.Zone}
+	u := &Unit{Key: b.key, Keys: b.keys(), Fate: FateUnknown, Timeline: h, Unreceived: len(b.candidates) == 0, bag: b}
 	for _, candidate := range b.candidates {
 		u.Candidates = append(u.Candidates, candidate.key)
 	}
-	custody := h.Of(record.CustodyKinds...)
-	for _, r := range (record.Knowledge{}).InCareOrder(custody) {
-		u.Apply(r)
+	b.contents = contentsOf(h)
+	b.contents.fill(u)
+	u.groups = b.contents.groups.Values(groupOf)
+	u.given = map[event.ID]transfused{}
+	for _, r := range h {
+		if r.Kind == record.KindTransfusion && r.Struck {
+			u.given[r.ID] = transfused{struck: true}
+		}
 	}
-	recipient := s.joinRecipients(u)
+	for _, r := range (record.Knowledge{}).InCareOrder(h.Of(record.CustodyKinds...)) {
+		u.apply(r)
+	}
+	b.folded = u
+	return u
+}
+
+// unit is a bag's state with its alerts.
+func (s Site) unit(b *bag) *Unit {
+	u := new(*b.state())
+	u.MaybeUsed = b.maybeUsed()
+	h := record.History(u.Timeline)
+	onePatient := s.joinRecipients(u)
 	in := record.Site(s).NewInbox(event.Entity{Type: record.UnitType, Key: b.key}, h)
 	if len(u.Patients) > 1 {
-		in.Raise(record.AlertUnit, "Unit "+b.key+" is recorded as given to more than one patient", h.Of(record.KindTransfusion),
-			func(r *record.Record) string { return r.Key(record.PatientType) })
-	} else if current := claims(custody); current.Differ(func(r *record.Record) string { return whoseBand(r, recipient) }) {
+		in.Raise(record.AlertUnit, sharedHeadline(b.key), h.Of(record.KindTransfusion), recipient).Remedy = "Correct the transfusion that is wrong to settle it."
+	} else if current := claims(h.Of(record.CustodyKinds...)); current.Differ(func(r *record.Record) string { return whoseBand(r, onePatient) }) {
 		in.Raise(record.AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
 	}
-	disputedReceipts(in, u, h)
+	b.contents.raiseDisputes(in, b.key)
 	doubtfulLabels(in, b)
 	doubtfulTwins(in, u, b)
 	in.RaiseTooLarge()
 	u.Alerts, _ = in.Worded()
+	u.bag = nil // a list may keep the unit, and must not keep its records
 	return u
 }
 
@@ -125,17 +157,17 @@ func claims(custody record.History) record.History {
 	})
 }
 
-// Apply takes the unit's next standing record. Nothing but a correction brings back a unit that was used or discarded.
-func (u *Unit) Apply(r *record.Record) {
+// apply takes the unit's next standing record. Nothing but a correction brings back a unit that was used or discarded.
+func (u *Unit) apply(r *record.Record) {
 	fate, holder := custodyAfter(r)
 	switch r.Kind {
 	case record.KindBloodReceive:
-		u.Group = cmp.Or(r.Field("group"), u.Group)
-		u.Product = cmp.Or(productOf(r), u.Product)
-		u.takeExpiry(r.Get("expires"))
+		u.Unreceived = false
 		if u.Fate != FateUnknown { // a receipt written offline can land after what followed it
 			return
 		}
+	case record.KindBloodDiscard:
+		u.discarded = []fault{{"discarded", words.Joined(" ", "The unit is recorded as discarded", words.Bracketed(r.Field("reason"))) + "."}}
 	case record.KindBloodHandover:
 		u.OutSince = cmp.Or(u.OutSince, r.At())
 		u.untimed = u.untimed || r.Misfit(record.AtForm) != ""
@@ -147,6 +179,7 @@ func (u *Unit) Apply(r *record.Record) {
 		}
 	case record.KindTransfusion:
 		u.addPatient(r)
+		u.given[r.ID] = transfused{stands: true, faults: u.faultsAt(r.At())}
 	}
 	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
 		u.Fate = fate
@@ -164,25 +197,6 @@ func (u *Unit) addPatient(transfusion *record.Record) {
 	}
 	u.bands[transfusion.Band()] = true
 	u.Patients = append(u.Patients, key)
-}
-
-func (u *Unit) takeExpiry(v gjson.Result) {
-	if expires, ok := expiry(v); ok {
-		if day, err := time.Parse(time.DateOnly, v.Str); err == nil {
-			expires = record.StartOfDay(day.AddDate(0, 0, 1), u.zone).UnixMilli() - 1 // a date alone lasts to the end of that day
-		}
-		u.Expires = expires
-		u.UnreadExpires = ""
-	} else if written := record.AsWritten(v); written != "" {
-		u.Expires = 0
-		u.UnreadExpires = written
-	}
-}
-
-// expiry refuses a year such as 0027, which a date field makes of two digits.
-func expiry(v gjson.Result) (ms int64, ok bool) {
-	ms, _ = record.MomentOf(v, time.UTC)
-	return ms, ms > 0
 }
 
 // custodyAfter says where one record leaves a unit.
@@ -216,14 +230,10 @@ func whoseBand(r *record.Record, recipient string) string {
 // joinRecipients leaves a unit one patient if all of its patients' wristbands are merged, and then gives their key.
 // If their charts cannot be read they stay apart, which raises an alert.
 func (s Site) joinRecipients(u *Unit) string {
-	if len(u.Patients) < 2 {
+	if len(u.Patients) < 2 || s.OnePatient == nil {
 		return ""
 	}
-	onePatient := s.OnePatient
-	if onePatient == nil {
-		onePatient = s.onePatient
-	}
-	key, read := onePatient(u.Patients)
+	key, read := s.OnePatient(u.Patients)
 	u.PatientChains = read
 	if key != "" {
 		u.Holder = key

@@ -1,8 +1,9 @@
-package clinic
+package blood
 
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
@@ -17,19 +18,26 @@ type Check struct {
 
 // UnitKey gives the key that a label names. See UnitKeyOf.
 func (s Site) UnitKey(number, productCode string) (string, error) {
-	return UnitKeyOf(number, productCode, func(key string) bool {
-		return s.Kin != nil && len(s.Kin(event.Entity{Type: record.UnitType, Key: key})) > 0
-	})
+	return UnitKeyOf(number, productCode, s.knows)
+}
+
+// knows reports whether a label's donation has any records.
+func (s Site) knows(key string) bool {
+	return s.Kin != nil && len(s.Kin(event.Entity{Type: record.UnitType, Key: key})) > 0
 }
 
 // CheckTransfusion gives the reasons not to give the bag with a label to a patient of a blood group, at a time.
 // A label that is merely short for a bag's becomes that bag's. Any other is kept, since it may prove to be another bag.
-func (s Site) CheckTransfusion(key, patientGroup string, now int64, limits Limits) (Check, error) {
+func (s Site) CheckTransfusion(key, patientGroup string, now int64) (Check, error) {
+	check := Check{Key: key, Warnings: []string{}}
+	if number := key[:max(strings.LastIndexByte(key, '-'), 0)]; !s.knows(key) && s.knows(number) { // a site's own number
+		check.Warnings = append(check.Warnings, "No unit was received as "+key+", so this is taken to be "+number+". If the bag is another, receive it first.")
+		check.Key, key = number, number
+	}
 	d, err := s.donation(key)
 	if err != nil {
 		return Check{}, err
 	}
-	check := Check{Key: key, Warnings: []string{}}
 	b := d.holding(key)
 	meant := []*bag{b}
 	switch {
@@ -47,7 +55,7 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64, limits Limit
 	}
 	var reasons []string // about a bag that is known, which matter more than its label, and so come first
 	for _, one := range meant {
-		for _, warning := range s.unit(one).Warnings(patientGroup, now, limits) {
+		for _, warning := range s.unit(one).Warnings(patientGroup, now) {
 			if len(meant) > 1 {
 				check.Warnings = append(check.Warnings, "If it is "+one.key+": "+warning)
 			} else {
@@ -59,27 +67,30 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64, limits Limit
 	return check, nil
 }
 
-// CheckReceipt gives the reasons not to receive a product under a label. The products of one donation share its number,
-// and a receipt of its plasma that replaced that of its red cells would have them checked as plasma.
-func (s Site) CheckReceipt(key, product string) (Check, error) {
+// CheckReceipt gives the reasons not to receive a product under a label. Its expiry, which is zero if it is not known, and
+// the time of the receipt are in Unix milliseconds.
+func (s Site) CheckReceipt(key, product string, expires, now int64) (Check, error) {
 	d, err := s.donation(key)
 	if err != nil {
 		return Check{}, err
 	}
 	check := Check{Key: key, Warnings: []string{}}
+	if expires != 0 && now > expires {
+		check.Warnings = append(check.Warnings, hasExpired)
+	}
 	own := labelOf(key)
 	if own.code != "" && !own.whole() {
 		check.Warnings = append(check.Warnings, own.code+" is not a whole product code, such as E0336V00. "+
 			"Scan the bar code at the bottom left of the label.")
 	}
 	for _, b := range d {
-		sameProduct := cmp.Or(b.contents.Product, product) == cmp.Or(product, b.contents.Product)
+		sameProduct := cmp.Or(b.product, product) == cmp.Or(product, b.product)
 		switch {
-		case !b.received():
+		case !b.received:
 		case own == b.label || sameProduct && (!own.whole() || !b.whole()):
 			check.Warnings = append(check.Warnings, words.Joined(" ", b.inWords()+" was received already, and this would change that unit.",
 				s.unit(b).used(), "For another product of the same donation, give its whole product code."))
-		case product != "" && product == b.contents.Product:
+		case product != "" && product == b.product:
 			check.Warnings = append(check.Warnings, b.inWords()+" is of the same donation and product. Be sure that this is another bag.")
 		}
 	}
@@ -98,6 +109,25 @@ func (s Site) Bags(key string) ([]*Unit, error) {
 	slices.SortFunc(bags, func(a, b *Unit) int { return cmp.Compare(a.Key, b.Key) })
 	return bags, err
 }
+
+// Basis gives the records that a new record of some kind on a unit replaces, or is weighed against. The most important come last.
+func (s Site) Basis(key, kind string) (records record.History, _ error) {
+	d, err := s.donation(key)
+	if err != nil {
+		return nil, err
+	}
+	if kind == record.KindBloodReceive { // the form asks whether this is one of the donation's other bags
+		for _, other := range record.Head(d, record.LeastReach) {
+			records = append(records, record.Head(other.own.Of(record.KindBloodReceive), 1)...)
+		}
+	}
+	h := d.holding(key).chains.Together()
+	c := contentsOf(h)
+	return slices.Concat(records, c.expiries, c.products, c.groups, record.Knowledge{}.Unreplaced(h.Of(record.CustodyKinds...))), nil
+}
+
+// DonationOf is the same for all the labels of one donation.
+func DonationOf(key string) string { return labelOf(key).donation }
 
 // SameDonation reports whether two keys, or donation numbers, are of one donation.
 func SameDonation(a, b string) bool { return labelOf(a).donation == labelOf(b).donation }

@@ -1,4 +1,4 @@
-package clinic
+package blood
 
 import (
 	"slices"
@@ -44,11 +44,11 @@ func (b *bag) unaskedReceipts(other *bag) record.History {
 }
 
 func (b *bag) mayBeTwinOf(other *bag) bool {
-	if !b.received() || !other.received() || !b.whole() || !other.whole() {
+	if !b.received || !other.received || !b.whole() || !other.whole() {
 		return false
 	}
 	parts := b.divided() && other.divided() && b.division() != other.division()
-	return !parts && b.contents.Product != "" && b.contents.Product == other.contents.Product
+	return !parts && b.product != "" && b.product == other.product
 }
 
 // division is the last two characters of a whole code.

@@ -1,4 +1,4 @@
-package clinic
+package blood
 
 import (
 	"cmp"
@@ -16,15 +16,18 @@ type bag struct {
 	key      string // its own label, as that was written
 	chains   record.Chains
 	own      record.History // the records of its own label that say where it is
-	contents Unit           // as its receipts give them
+	received bool
+	// group and product are those of the last receipts under its own label.
+	group, product string
 
 	slips      []*bag // the labels that are taken for this one
 	candidates []*bag // if this label fits several bags, and so is taken for none, those bags
 	claimants  []*bag // the labels that have this bag among their candidates
 	twins      []twin
-}
 
-func (b *bag) received() bool { return b.contents.Fate == FateInStock }
+	folded   *Unit // see state
+	contents contents
+}
 
 // A donation is the bags that share a donation number.
 type donation []*bag
@@ -44,13 +47,23 @@ func (s Site) donation(key string) (donation, error) {
 	return d, nil
 }
 
+// Chains gives the chains of each bag of a key's donation, by the bag's own label.
+func (s Site) Chains(key string) (map[string]record.Chains, error) {
+	d, err := s.donation(key)
+	bags := map[string]record.Chains{}
+	for _, b := range d {
+		bags[b.key] = b.chains
+	}
+	return bags, err
+}
+
 // labelsIn makes a bag of each label. The likeliest to be a real bag's come first.
 func labelsIn(read record.Chains) (labels []*bag) {
 	byCode := map[string]*bag{}
 	for _, entity := range read.Entities() {
 		l := labelOf(entity.Key)
 		if byCode[l.code] == nil {
-			byCode[l.code] = &bag{label: l, key: entity.Key, chains: record.Chains{}, contents: Unit{Fate: FateUnknown}}
+			byCode[l.code] = &bag{label: l, key: entity.Key, chains: record.Chains{}}
 			labels = append(labels, byCode[l.code])
 		}
 		byCode[l.code].chains[entity] = read[entity]
@@ -68,7 +81,9 @@ func (b *bag) readOwn() {
 	receipts := all.Of(record.KindBloodReceive)
 	b.own = all.Of(record.CustodyKinds...)
 	for _, r := range receipts {
-		b.contents.Apply(r)
+		b.received = true
+		b.group = cmp.Or(groupOf(r), b.group)
+		b.product = cmp.Or(productOf(r), b.product)
 	}
 	for _, r := range slices.Concat(receipts, all) {
 		if i := slices.IndexFunc(r.Entities, func(e event.Entity) bool { return b.chains[e] != nil }); i >= 0 {
@@ -80,7 +95,7 @@ func (b *bag) readOwn() {
 
 // likelihood ranks a label that was received over one that was only used, and then a whole one over any other.
 func (b *bag) likelihood() (rank int) {
-	for _, holds := range []bool{b.received(), len(b.own) > 0, b.whole()} {
+	for _, holds := range []bool{b.received, len(b.own) > 0, b.whole()} {
 		rank *= 2
 		if holds {
 			rank++
@@ -111,13 +126,13 @@ func (d donation) place(next *bag) donation {
 // couldBe reports whether a label may be a slip for a bag. Until a label is received it may be any bag that was.
 // Receiving it under a whole product code, or with other contents, says that it is another.
 func (b *bag) couldBe(other *bag) bool {
-	differ := func(x, y string) bool { return x != "" && y != "" && x != y }
 	switch {
 	case len(other.candidates) > 0 || len(other.own) == 0:
 		return false
-	case b.received():
-		return !b.whole() && !differ(b.contents.Product, other.contents.Product)
-	case other.received():
+	case b.received:
+		unstated := b.product == "" || other.product == ""
+		return !b.whole() && (b.product == other.product || unstated && b.near(other.label))
+	case other.received:
 		return true
 	}
 	return !b.whole() || b.near(other.label)
@@ -144,7 +159,7 @@ func (b *bag) keys() (keys []string) {
 
 // inWords gives words such as "G123498654321-E0336V00 (O- red cells)".
 func (b *bag) inWords() string {
-	return words.Joined(" ", b.key, words.Bracketed(b.contents.Contents()))
+	return words.Joined(" ", b.key, words.Bracketed(words.Joined(" ", b.group, words.Spaced(b.product))))
 }
 
 func inWords(bags []*bag) string {
