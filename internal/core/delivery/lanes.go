@@ -60,6 +60,7 @@ type lane struct {
 	messages []Message
 	busy     bool          // one more is being built or sent
 	sentAt   time.Duration // when the last one went
+	added    Ticket        // how many messages have ever been queued
 }
 
 func (l *lane) idle() bool { return !l.busy && len(l.messages) == 0 }
@@ -87,6 +88,7 @@ func (d *Lanes) Add(c *clients.Session, which Lane, messages ...Message) {
 	}
 	l := d.lane(c, which)
 	l.messages = append(l.messages, messages...)
+	l.added += Ticket(len(messages))
 	d.waiting[which].Add(c)
 }
 
@@ -97,6 +99,17 @@ func (d *Lanes) Undelivered(c *clients.Session, which Lane) int {
 		return len(l.messages) + 1
 	}
 	return len(l.messages)
+}
+
+// A Ticket is a message's number in its lane, counting from one.
+type Ticket int
+
+// LastTicket is that of the message that was last put in a session's lane.
+func (d *Lanes) LastTicket(c *clients.Session, which Lane) Ticket { return d.lane(c, which).added }
+
+// Delivered reports whether a message has left its lane: it has been sent to its end, or cancelled.
+func (d *Lanes) Delivered(c *clients.Session, which Lane, t Ticket) bool {
+	return t <= d.LastTicket(c, which)-Ticket(d.Undelivered(c, which))
 }
 
 // Idle reports whether all that was put in a session's lane has gone.

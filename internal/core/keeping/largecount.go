@@ -7,7 +7,6 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
-	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
@@ -94,7 +93,7 @@ func (l *Large) mayYetConfirm(c *clients.Session, held *largeHeld) bool {
 	if c == nil || c != held.over || l.replicator.Resting(c) {
 		return false
 	}
-	return l.lanes.IdleFor(c, delivery.Bulk) <= replication.RecopyPatience
+	return !l.replicator.BulkOverdue(c)
 }
 
 // noteCrowded finds the new bodies that would not fit, even if every counted phone were in reach.

@@ -122,5 +122,8 @@ func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane 
 			from = nil
 		}
 	}
+	if like.Keep {
+		r.expect(c, lane, set.Intersect(r.unsafe))
+	}
 	return set
 }

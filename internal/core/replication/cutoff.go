@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -34,14 +35,17 @@ func (r *Replicator) nextCopies(h *clients.Client, set event.Spans, limit int64,
 
 // keepersFor is Keepers, but with those first that have got furthest with a copy of some of a set. If each connection
 // went to a new keeper, none might ever have it all.
-func (r *Replicator) keepersFor(set event.Spans) iter.Seq[*clients.Session] {
+//
+// If the set has already waited for a late keeper, the phones that spoke last come next. Others may be frozen too,
+// and finding that out one at a time would cost a wait for each.
+func (r *Replicator) keepersFor(set event.Spans, overdue bool) iter.Seq[*clients.Session] {
 	begun := func(c *clients.Session) int {
 		if c == nil || len(r.cutOff.Of(c.Client).Intersect(set)) == 0 {
 			return 0
 		}
 		return c.Peer.Resumable(r.now())
 	}
-	if !slices.ContainsFunc(r.clients.All, func(h *clients.Client) bool { return begun(h.Session) > 0 }) {
+	if !overdue && !slices.ContainsFunc(r.clients.All, func(h *clients.Client) bool { return begun(h.Session) > 0 }) {
 		return r.Keepers
 	}
 	keepers := slices.Collect(r.Keepers)
@@ -50,6 +54,9 @@ func (r *Replicator) keepersFor(set event.Spans) iter.Seq[*clients.Session] {
 		slow--
 	}
 	for _, alike := range [][]*clients.Session{keepers[:slow], keepers[slow:]} {
+		if overdue {
+			slices.SortStableFunc(alike, func(a, b *clients.Session) int { return cmp.Compare(b.LastHeard, a.LastHeard) })
+		}
 		slices.SortStableFunc(alike, func(a, b *clients.Session) int { return begun(b) - begun(a) })
 	}
 	return slices.Values(keepers)

@@ -28,7 +28,7 @@ func (r *Replicator) gleanings(set event.Spans) event.Spans {
 // they get only room to spare.
 func (m *Recopier) offerGleanings(copies custody.Layers, mending Mending) {
 	r := m.replicator
-	for c := range r.keepersFor(m.gleaned) {
+	for c := range r.keepersFor(m.gleaned, false) {
 		want := m.gleaned.Minus(copies.Top())
 		if len(want) == 0 {
 			return

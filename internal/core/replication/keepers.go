@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
-	keeperPatience = 300 * time.Millisecond
-	// A slow phone takes its place only after this long.
+	// A slow phone takes a late keeper's place only after this long.
 	slowKeeperAfter = 1500 * time.Millisecond
 	// The same phones are keepers for a while. Their reports stay short, and each new one must first be sent every
 	// index that is outstanding.
@@ -36,10 +34,14 @@ func (r *Replicator) spread(want event.Spans, what cargo) {
 		return
 	}
 	var sets []event.Spans
+	var overdue event.Spans
 	for _, h := range what.among() {
 		set := what.has(h, want)
 		if c := h.Session; c != nil && h.Keeps() {
-			if coming := want.Intersect(what.coming(c)); len(coming) > 0 && !r.late(c) {
+			coming := want.Intersect(what.coming(c))
+			if len(coming) > 0 && r.late(c) {
+				overdue = overdue.Union(coming)
+			} else {
 				set = set.Union(coming)
 			}
 		}
@@ -47,7 +49,7 @@ func (r *Replicator) spread(want event.Spans, what cargo) {
 	}
 	copies := custody.LayersOf(sets, event.SafeCopies)
 	short := want.Minus(copies.Top())
-	for c := range r.keepersFor(short) {
+	for c := range r.keepersFor(short, len(overdue.Intersect(short)) > 0) {
 		if len(short) == 0 || c.Client.Slow() && r.fastKeeperSoon(short, what) {
 			return
 		}
@@ -64,30 +66,14 @@ func (r *Replicator) spread(want event.Spans, what cargo) {
 func (r *Replicator) fastKeeperSoon(set event.Spans, what cargo) bool {
 	for c := range r.clients.Online {
 		h := c.Client
-		if !h.Measured || h.Slow() || !h.Keeps() || r.Resting(c) || r.now()-c.Awaited > slowKeeperAfter {
+		if !h.Measured || h.Slow() || !h.Keeps() || r.Resting(c) || max(r.now()-c.Awaited, r.waited(c)) > slowKeeperAfter {
 			continue
 		}
-		if (r.late(c) || !r.lanes.Idle(c, delivery.Bulk)) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
+		if (r.behind(c) || !r.lanes.Idle(c, delivery.Bulk)) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
 			return true
 		}
 	}
 	return false
-}
-
-// late reports whether a session has been sent something and is slow to answer.
-func (r *Replicator) late(c *clients.Session) bool {
-	if c.Stalled {
-		return true
-	}
-	patience := keeperPatience + 4*r.transfers.Air().Latency()
-	if r.now()-c.Awaited <= patience || !r.lanes.Idle(c, delivery.Prompt) || !r.lanes.Idle(c, delivery.Express) {
-		return false
-	}
-	copies := r.keepers.Of(c).promised.Intersect(r.unsafe)
-	if !r.lanes.Idle(c, delivery.Bulk) {
-		copies = copies.Minus(r.backlog) // they may not have been sent yet
-	}
-	return len(copies) > 0 || len(r.keepers.Of(c).named.Intersect(r.naming.unnamed).Minus(c.Client.Holdings.Index)) > 0
 }
 
 // Keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
@@ -101,7 +87,7 @@ func (r *Replicator) Keepers(yield func(*clients.Session) bool) {
 		for i := range r.clients.All {
 			h := r.clients.All[(first+i)%len(r.clients.All)]
 			c := h.Session
-			if c == nil || !c.Fenced || !h.Keeps() || !wanted(h) || r.Resting(c) || r.late(c) {
+			if c == nil || !c.Fenced || !h.Keeps() || !wanted(h) || r.Resting(c) || r.behind(c) {
 				continue
 			}
 			if !yield(c) {

@@ -162,6 +162,7 @@ func (r *Replicator) indexOwed(c *clients.Session, shown event.Spans) event.Span
 func (r *Replicator) noteIndexSent(c *clients.Session, set event.Spans) {
 	k := r.keepers.Of(c)
 	k.named = k.named.Union(set).Intersect(r.naming.unnamed)
+	r.expect(c, delivery.Prompt, set)
 }
 
 // ForgetSources drops the indexes that have been sealed for keepers, so that they are made afresh.

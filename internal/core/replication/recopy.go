@@ -16,8 +16,8 @@ const (
 	CensusEvery = time.Second
 	// RecopyBytes is about the most in one delivery of new copies, so that a cut link wastes little.
 	RecopyBytes = 2 << 20
-	// RecopyPatience is how long a phone has to confirm copies before another is sent them too.
-	RecopyPatience = 5 * time.Second
+	// A phone has this long to confirm copies before another is sent them too.
+	recopyPatience = 5 * time.Second
 	// The operator is warned once entries have been short of copies, with no gain, for this long.
 	warnAfter = 10 * time.Second
 	// ReserveShare says what part of each room is left for new writes while phones that may have copies are unheard.
@@ -144,9 +144,8 @@ func (m *Recopier) countComing(copies custody.Layers) {
 	r := m.replicator
 	for c := range r.clients.Online {
 		k := r.keepers.Of(c)
-		overdue := r.lanes.IdleFor(c, delivery.Bulk) > RecopyPatience
 		// A phone that has begun to retire still answers, but what it was sent will never count.
-		if overdue || r.Resting(c) || !c.Client.Keeps() {
+		if r.BulkOverdue(c) || r.Resting(c) || !c.Client.Keeps() {
 			k.recopies = nil
 		}
 		k.recopies = k.recopies.Intersect(m.thin).Minus(r.clients.Kept(c.Client, k.recopies))
@@ -160,7 +159,7 @@ func (m *Recopier) offer(thin event.Spans, copies custody.Layers, mending Mendin
 	r := m.replicator
 	want := r.copiable(thin.Minus(mending.Large).Minus(m.gleaned))
 	made := delivery.Sources{}
-	for c := range r.keepersFor(want) {
+	for c := range r.keepersFor(want, false) {
 		want = want.Minus(copies.Top())
 		if len(want) == 0 {
 			return

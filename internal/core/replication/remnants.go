@@ -50,7 +50,7 @@ func (m *Recopier) offerRemnants(mending Mending) {
 	room := map[*clients.Session]int64{}
 	for c := range r.clients.Online {
 		k := r.keepers.Of(c)
-		if r.lanes.IdleFor(c, delivery.Bulk) > RecopyPatience || !c.Client.Keeps() {
+		if r.BulkOverdue(c) || !c.Client.Keeps() {
 			k.remnants = nil
 		}
 		k.remnants = slices.DeleteFunc(k.remnants, has[c.Client].Overlaps)

@@ -12,13 +12,15 @@
 //     named, and the next server can say which charts it may touch.
 //  2. An entry is safe only when three phones that count have confirmed it, or its shares are thick. Copies that are on
 //     their way stop more from being sent, but never make an entry safe.
-//  3. No keeper is waited for long. One that is late is passed over, and another is sent the same.
+//  3. No keeper is waited for long. One that is late with its oldest batch is passed over until it has caught up,
+//     and another is sent the same.
 //  4. A backlog never holds up a live write. Its copies go in a lower lane, a page at a time.
 //  5. A phone is offered no more than it says it has room for, and one that declines is left alone for a while.
 //     Otherwise a full site would fill its channel with copies that none can keep.
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -44,6 +46,8 @@ type Replicator struct {
 	cutOff  clients.Notes[*clients.Client, event.Spans] // copies that an earlier connection left unconfirmed
 	naming  naming
 
+	confirmations confirmations
+
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
 	backlog    event.Spans // those of them that came in bulk; their copies give way to everything that is more urgent
 	unmirrored event.Spans // new entries that mirrors have yet to be sent
@@ -64,6 +68,7 @@ type keeper struct {
 	promised event.Spans  // copies of unsafe entries
 	recopies event.Spans  // copies that replace lost ones
 	remnants []event.Span // the pages whose remnants it has been sent
+	batches  []batch      // the indexes and the copies of unsafe entries, by when they were sent
 
 	rest      time.Duration // how long it was left alone when it last declined a copy
 	fullUntil time.Duration // when that ends
@@ -143,6 +148,7 @@ func (r *Replicator) noteHeld(c *clients.Session, held wire.Held) {
 	}
 	if held.Kept {
 		k.rest = 0
+		r.confirmCopies(c, held.Span)
 		h.Duty = h.Duty.Union(held.Span.Minus(c.Released))
 		h.Unconfirmed = h.Unconfirmed.Minus(held.Span)
 	}
@@ -158,6 +164,7 @@ func (r *Replicator) noteDeclined(c *clients.Session) {
 	}
 	k.fullUntil = r.now() + k.rest
 	k.promised = nil
+	k.batches = slices.DeleteFunc(k.batches, func(b batch) bool { return b.lane != delivery.Prompt })
 	r.cutOff.Reset(c.Client)
 	r.lanes.Cancel(c, delivery.Express) // they are offered afresh after its rest, and would pile up
 }

@@ -82,7 +82,7 @@ func dwell(action scenario.Action, servers int) float64 {
 	switch {
 	case servers == 0:
 		return dwellS / 4.0
-	case action == scenario.ServerDies,
+	case action == scenario.ServerDies, action == scenario.PhoneFrozen,
 		servers > 1 && slices.Contains([]scenario.Action{scenario.ServerStarts, scenario.Partition, scenario.PhoneChangesSide}, action):
 		return takeoverS
 	case slices.Contains([]scenario.Action{

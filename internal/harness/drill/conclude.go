@@ -58,6 +58,7 @@ func (d *drill) measure(report *Report, day *window) (servers []*stage.Server) {
 	waits := d.site.Book.SafeWaits(day.from, day.to)
 	report.SafeP99Ms = waits.P99Ms()
 	report.SafeSamples = len(waits)
+	d.measureFreezes(report)
 	report.RoutineAirBytes = day.airBytes
 	report.RoutineAirShare = math.Round(day.airShare*1000) / 1000
 	peak := d.site.PeakBytes

@@ -28,6 +28,8 @@ type Report struct {
 
 	SafeP99Ms       float64 `json:"safe_p99_ms"`
 	SafeSamples     int     `json:"safe_samples"`
+	FrozenSafeP99Ms float64 `json:"frozen_safe_p99_ms,omitempty"`
+	FrozenSamples   int     `json:"frozen_samples,omitempty"`
 	RoutineAirBytes int64   `json:"routine_air_bytes"`
 	RoutineAirShare float64 `json:"routine_air_share"`
 	PhonePeakMB     float64 `json:"phone_peak_mb"`
@@ -55,6 +57,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&b, "Drill %q, seed %d\n", r.Name, r.Seed)
 	line("write to safe", "%.0f ms at p99, of %d writes", r.SafeP99Ms, r.SafeSamples)
+	if r.FrozenSamples > 0 {
+		line("with some frozen", "%.0f ms at p99, of %d writes on the other phones", r.FrozenSafeP99Ms, r.FrozenSamples)
+	}
 	line("routine traffic", "%.1f MB, and %.0f%% of the airtime just before the first fault", megabytes(r.RoutineAirBytes), 100*r.RoutineAirShare)
 	if r.CopiedP99Ms != nil {
 		line("with no server", "copied in %.0f ms at p99, of %d writes, on %.0f%% of the airtime", *r.CopiedP99Ms, r.CopiedSamples, 100**r.OutageAirShare)

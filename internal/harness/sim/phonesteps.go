@@ -30,7 +30,8 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	scenario.PhoneOffline:        func(d *device, l line) { d.world.lasting(l, func(by int) { d.offline += by }) },
 	scenario.PhoneBlackholed:     func(d *device, l line) { d.world.lasting(l, func(by int) { d.blackholed += by }) },
 	"phone_garbled":              func(d *device, l line) { d.world.lasting(l, func(by int) { d.garbled += by; d.hangUp() }) },
-	"phone_paused":               func(d *device, l line) { d.world.lasting(l, d.app.pause) },
+	"phone_paused":               (*device).freeze,
+	scenario.PhoneFrozen:         (*device).freeze,
 	"phone_disk_slow":            func(d *device, l line) { d.disk.slow(l) },
 	scenario.PhoneChangesSide:    func(d *device, l line) { d.side = l.number("side", 0) },
 	scenario.PhoneRoams:          func(d *device, l line) { d.slowBy = l.duration("latency", 0); d.hangUp() },
@@ -66,6 +67,9 @@ func (d *device) hangUp() {
 		d.app.hangUp()
 	}
 }
+
+// freeze stops the app and leaves its sockets open, as a phone in a pocket does.
+func (d *device) freeze(l line) { d.world.lasting(l, d.app.pause) }
 
 func (d *device) writeSome(l line) {
 	for range l.number("n", 1) {

@@ -40,6 +40,7 @@ var siteSteps = map[scenario.Action]func(*World, line){
 	scenario.ChannelDegraded:   (*World).degrade,
 	"partition_heals":          func(w *World, _ line) { w.joinSides() },
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
+	"steady_writes":            (*World).writeSteadily,
 	"site_recovers":            (*World).recoverStep,
 	"leader_restarts":          (*World).restartLeader,
 	"operator_saves_archive":   (*World).saveArchive,

@@ -111,7 +111,7 @@ func (s *Scenario) outOfUse(phone int) (times []workload.Period) {
 		switch {
 		case !step.Phones.Has(phone):
 		case step.Do == PhoneAsleep:
-			times = append(times, workload.Period{From: step.AtS, To: step.until()})
+			times = append(times, workload.Period{From: step.AtS, To: step.Until()})
 		case step.Do == PhonePowerCut:
 			times = append(times, workload.Period{From: step.AtS, To: step.AtS + step.ForS})
 		case !gone && (step.Do == PhoneLost || step.Do == PhoneWiped):

@@ -27,6 +27,7 @@ const (
 	PhoneAsleep         Action = "phone_asleep"
 	PhoneOffline        Action = "phone_offline"
 	PhoneBlackholed     Action = "phone_blackholed"
+	PhoneFrozen         Action = "phone_frozen"
 	PhoneFades          Action = "phone_fades"
 	PhonePowerCut       Action = "phone_power_cut"
 	PhoneLost           Action = "phone_lost"
@@ -48,7 +49,7 @@ var Actions = []Action{
 	ServerDies, ServerStarts, ServerBackup, ServerDiskFull, ChannelDown, ChannelDegraded, Partition, PhoneChangesSide,
 	DropReplies, PhoneAsleep, PhoneOffline, PhoneBlackholed, PhonePowerCut, PhoneLost, PhoneWiped, PhoneJoins,
 	PhoneBackup, PhoneRestored, PhoneCorrupted, PhoneClock, PhoneStorageSqueeze, PhoneRoams, OperatorWritesOff,
-	ForeignPhones, ChartReads, PhoneFades,
+	ForeignPhones, ChartReads, PhoneFades, PhoneFrozen,
 }
 
 func (a Action) takesPhones() bool {
@@ -88,8 +89,8 @@ type Step struct {
 	PerS      float64 `json:"per_s,omitempty"`
 }
 
-// until is when a step that lasts is over.
-func (s Step) until() float64 {
+// Until is when a step that lasts is over.
+func (s Step) Until() float64 {
 	if s.ForS == 0 {
 		return math.Inf(1)
 	}

@@ -144,7 +144,7 @@ func (p *Phone) Met(server *Server) bool {
 func (p *Phone) linkable(server *Server) bool {
 	state := p.state()
 	return state.present && state.side == int(server.side.Load()) && p.stage.Channels[state.channel].down.Load() == 0 &&
-		!p.suffers(scenario.PhoneAsleep, scenario.PhoneOffline, scenario.PhonePowerCut, scenario.PhoneBlackholed, scenario.DropReplies)
+		!p.suffers(scenario.PhoneAsleep, scenario.PhoneOffline, scenario.PhonePowerCut, scenario.PhoneBlackholed, scenario.PhoneFrozen, scenario.DropReplies)
 }
 
 // Reaches reports whether the phone is awake, and can talk to the server.

@@ -50,7 +50,7 @@ func relieve(p *Phone, step scenario.Step) error { return p.count(step.Do, -1) }
 // count keeps a fault in force until every step that began it has ended.
 func (p *Phone) count(fault scenario.Action, change int) error {
 	p.change(func() { p.faults[fault] += change })
-	p.station.SetBlackholed(p.suffers(scenario.PhoneBlackholed))
+	p.station.SetBlackholed(p.suffers(scenario.PhoneBlackholed, scenario.PhoneFrozen))
 	p.station.SetDropReplies(p.suffers(scenario.DropReplies))
 	p.refresh()
 	return nil

@@ -32,6 +32,7 @@ var actions = map[scenario.Action]action{
 	scenario.PhoneAsleep:         onPhones(afflict, relieve),
 	scenario.PhoneOffline:        onPhones(afflict, relieve),
 	scenario.PhoneBlackholed:     onPhones(afflict, relieve),
+	scenario.PhoneFrozen:         onPhones(afflict, relieve),
 	scenario.PhoneFades:          onPhones(fade, unfade),
 	scenario.PhonePowerCut:       onPhones(cutPower, relieve),
 	scenario.PhoneLost:           onPhones(lose, nil),

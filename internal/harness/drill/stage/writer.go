@@ -59,7 +59,7 @@ func (w *writer) expect(t float64, err error) {
 }
 
 func (s *Stage) hand(p *Phone, line workload.Event) {
-	if p.suffers(scenario.PhonePowerCut) {
+	if p.suffers(scenario.PhonePowerCut, scenario.PhoneFrozen) {
 		s.Site.Book.Skip(1)
 		return
 	}
