@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
@@ -118,7 +119,7 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 		}
 		// An earlier term's page leaves a core for the backlog, whose copies have to be compressed too.
 		crowding := earlier && load.BacklogUnsafe && len(c.running) >= max(1, c.workers-1)
-		if len(c.running) >= atOnce || crowding {
+		if len(c.running) >= atOnce || crowding || c.runningBytes() >= ledger.MaxBytesInJobs {
 			return false
 		}
 		c.running = append(c.running, page)
@@ -130,6 +131,14 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 		return true
 	})
 	return jobs
+}
+
+// runningBytes is the size of the pages that are being made.
+func (c *Compactor) runningBytes() (bytes int64) {
+	for _, page := range c.running {
+		bytes += c.history.Ledger.PageBytes(page)
+	}
+	return bytes
 }
 
 // dropOversize removes a run that is too large to be sent, once others have all that it has.

@@ -12,11 +12,16 @@ import (
 // While no more pages than this are waiting, decoding is keeping up with the air, and need not use every core.
 const keepingUp = 2
 
+// MaxBytesInJobs bounds the size of the pages that one kind of job works on at once. A job holds its page in
+// memory two or three times over. Ordinary pages are far smaller, so this holds back only pages of photos.
+const MaxBytesInJobs = 32 << 20
+
 // work is what remains to be done for one page.
 type work struct {
 	fresh     map[string]bool // keys of the items that are not in the decoded page
 	queued    bool
 	running   bool
+	bytes     int64 // of the page, when its job began
 	urgent    bool
 	gathering *gathering
 }
@@ -86,7 +91,7 @@ func (l *Ledger) Faults() []Fault {
 // waits are absorbed together.
 func (l *Ledger) Jobs(limit int) (jobs []Job) {
 	// While decoding keeps up, one core is left to the links, since the channel stands idle when a request goes out late.
-	for l.running < limit && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
+	for l.running < limit && l.bytesInJobs < MaxBytesInJobs && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
 		next := -1
 		for i, page := range l.queue {
 			if !l.undecoded[page].running && (next < 0 || l.sooner(page, l.queue[next])) {
@@ -148,6 +153,8 @@ func (l *Ledger) job(page event.Span) Job {
 	clear(w.fresh)
 	w.queued = false
 	w.running = true
+	w.bytes = l.PageBytes(page)
+	l.bytesInJobs += w.bytes
 	space := l.begin()
 	return func() func() {
 		l.files.absorb(space, t)
@@ -161,6 +168,7 @@ func (l *Ledger) job(page event.Span) Job {
 func (l *Ledger) finish(w *work, t *task) {
 	page := t.old.page
 	w.running = false
+	l.bytesInJobs -= w.bytes
 	l.faults = append(l.faults, t.faults...)
 	if t.gathered {
 		if w.gathering == nil {
@@ -206,5 +214,6 @@ func (l *Ledger) begin() *workspace {
 func (l *Ledger) end(w *workspace) {
 	l.running--
 	w.usedAt = l.now
+	clear(w.members[:cap(w.members)]) // each points into some page that an earlier job read, and would keep all of it in memory
 	l.spare = append(l.spare, w)
 }

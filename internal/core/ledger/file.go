@@ -63,26 +63,47 @@ func (f *file) readGroup(fileCache store.FileCache, group uint32) ([]byte, error
 	return rows, nil
 }
 
-// readAll inflates every block into a buffer, which it grows if need be.
+// readAll inflates every block into a buffer, which it grows if need be. It reads a piece at a time, so that a page
+// of photos is not in memory twice.
 func (f *file) readAll(fileCache store.FileCache, buffer []byte) ([]byte, error) {
 	if len(f.blocks) == 0 {
 		return buffer[:0], nil
 	}
 	last := f.blocks[len(f.blocks)-1]
-	data, err := fileCache.Read(f.name, 0, int(last.End))
-	if err != nil {
-		return nil, err
-	}
 	buffer = slices.Grow(buffer[:0], int(last.InflatedEnd))[:last.InflatedEnd]
 	var before block
-	for _, b := range f.blocks {
+	var unread []byte // what is left of the last piece
+	for i, b := range f.blocks {
+		if len(unread) == 0 {
+			var err error
+			if unread, err = fileCache.Read(f.name, int(before.End), pieceLength(f.blocks[i:], before.End)); err != nil {
+				return nil, err
+			}
+		}
+		packed := unread[:b.End-before.End]
+		unread = unread[len(packed):]
 		place := buffer[before.InflatedEnd:b.InflatedEnd:b.InflatedEnd]
-		if inflated, err := inflate(place, data[before.End:b.End], b.Sum); err != nil || len(inflated) != len(place) {
+		if inflated, err := inflate(place, packed, b.Sum); err != nil || len(inflated) != len(place) {
 			return nil, store.ErrDamaged
 		}
 		before = b
 	}
 	return buffer, nil
+}
+
+// pieceLength is how many bytes to read at once, from the start of the first of some blocks to the end of a later one.
+func pieceLength(blocks []block, start uint32) int {
+	const enough = 1 << 20
+	i, _ := slices.BinarySearchFunc(blocks, start+enough, func(b block, end uint32) int { return cmp.Compare(b.End, end) })
+	return int(blocks[min(i, len(blocks)-1)].End - start)
+}
+
+// inflatedBytes is the memory that the file takes when it is read whole. It is zero for no file.
+func (f *file) inflatedBytes() int {
+	if f == nil || len(f.blocks) == 0 {
+		return 0
+	}
+	return int(f.blocks[len(f.blocks)-1].InflatedEnd)
 }
 
 // A fileWriter gathers groups into blocks, and writes those out in pieces, so that a file is never all in memory.

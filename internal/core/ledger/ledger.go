@@ -54,6 +54,7 @@ type Ledger struct {
 	undecoded      map[event.Span]*work
 	queue          []event.Span // pages with work that has not started
 	running        int
+	bytesInJobs    int64        // the size of those jobs' pages
 	gathered       []event.Span // pages with a gathering
 	slicesExpected bool
 	spare          []*workspace // the memory of finished jobs, the least recent first

@@ -131,3 +131,31 @@ func TestALedgerIsOverfullUntilItsPagesAreFiled(t *testing.T) {
 		t.Errorf("overfull before its jobs: %v; after: %v", before, f.Overfull())
 	}
 }
+
+func TestHeavyPagesAreWorkedOnTwoAtATimeAndThenLeaveMemory(t *testing.T) {
+	f := newFixture(t, 0)
+	before := liveBytes()
+	const pages, scans, size = 6, 20, 1 << 20
+	for term := range uint32(pages) {
+		f.OpenTerm(event.NewTerm(1+term, 0).WithPageSize(smallPage))
+		for n := range uint32(scans) {
+			id := event.ID{Phone: 1, Boot: 1, Counter: 1 + term*scans + n}
+			f.Stamp(event.Event{ID: id, Kind: "scan", Entities: []event.Entity{patient(int(n))}, Body: make([]byte, size)}, 0, false)
+		}
+	}
+	f.OpenTerm(event.NewTerm(1+pages, 0).WithPageSize(smallPage))
+	f.Spill(0)
+	for f.Queued() > 0 {
+		jobs := f.Jobs(8)
+		if len(jobs) != 2 {
+			t.Errorf("%d pages are worked on at once", len(jobs))
+		}
+		for _, job := range jobs {
+			job()()
+		}
+	}
+	if held := liveBytes() - before; held > scans*size {
+		t.Errorf("the finished jobs still hold %d MiB", held>>20)
+	}
+	runtime.KeepAlive(f)
+}

@@ -12,6 +12,7 @@ import (
 // the same few pages, so those stay decoded for a moment.
 const (
 	maxRecentReads = 6
+	maxRecentBytes = 64 << 20
 	keepReadFor    = 2 * time.Second
 )
 
@@ -46,7 +47,17 @@ func (l *Ledger) readFile(s *decodedPage) func() ([]event.Entry, error) {
 		r.read = sync.OnceValues(func() ([]event.Entry, error) { return l.files.entries(s) })
 	}
 	l.recent = append(slices.Delete(l.recent, 0, max(0, len(l.recent)+1-maxRecentReads)), r)
+	for len(l.recent) > 1 && l.recentBytes() > maxRecentBytes {
+		l.recent = slices.Delete(l.recent, 0, 1)
+	}
 	return r.read
+}
+
+func (l *Ledger) recentBytes() (bytes int) {
+	for _, r := range l.recent {
+		bytes += r.decodedPage.bytes()
+	}
+	return bytes
 }
 
 // Between is those of one page's entries, which are in order, that lie in a span.

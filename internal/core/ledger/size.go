@@ -3,11 +3,29 @@ package ledger
 import (
 	"slices"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
 // largeBody is the size from which a body in memory is worth counting.
 const largeBody = 4 << 10
+
+// PageBytes is the larger of a page's size as runs, and the size of as much of it as has been decoded.
+func (l *Ledger) PageBytes(page event.Span) int64 {
+	bytes := runstore.Bytes(l.runStore.InPage(page))
+	if s := l.decodedPages[page]; s != nil {
+		bytes = max(bytes, int64(s.bytes()))
+	}
+	return bytes
+}
+
+// bytes is about how much memory a decoded page takes when all of it is there.
+func (s *decodedPage) bytes() int {
+	if s.base == nil {
+		return s.stampedBytes
+	}
+	return s.base.inflatedBytes() + s.supplement.inflatedBytes()
+}
 
 // ChartWeight is about how much memory a fold of an entity's whole chart holds on to: the entries that it brings from
 // the disk, and the large bodies that it would keep from being freed.
