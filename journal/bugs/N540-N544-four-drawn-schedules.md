@@ -13,4 +13,7 @@
 
 **Tried.** Taking a line for unheard at each new boot. The story then passed. It was not kept: every reload of an app would take the site out of `whole` until that phone's outbox is in, and there was no time to test that.
 
+**N540's fix.** A line becomes unheard only if a new boot declares writes that the server lacks. A reload with an empty outbox changes nothing. One with unsent writes leaves the site `caught-up`
+until they are in, which is true: their age is not known. `TestANewBootIsUnheardUntilItsWritesAreIn` has both cases.
+
 **N542 to N544** have not been diagnosed, and no fix has been tried.

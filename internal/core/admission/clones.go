@@ -68,6 +68,7 @@ func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok boo
 	case !h.Member.Superseded && l.mayBeOneDevice(boots):
 		if len(l.boots) == 0 || boots[len(boots)-1] != l.lastBoot() {
 			k.remember(l, boots)
+			h.Rebooted = true
 		}
 		l.greeted = true
 		return true, nil

@@ -40,6 +40,7 @@ type Client struct {
 	Counted    bool      // it has reported under this server's fence, after which no other server can release it
 	Heard      bool      // it has also handed over the outbox that it had then
 	Owes       bool      // it carries writes of other phones that the server lacks
+	Rebooted   bool      // it has connected from a new boot, whose outbox it has yet to declare
 	Current    clock.Now // the last time at which it had no writes left to hand over
 	Unreadable int       // how many writes of its outbox it cannot read
 

@@ -76,6 +76,11 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 	o.resent = (m.Resent || unheld > 0) && !phone.heldBack
 	o.declared = b.now()
 	o.placed = false
+	// A new boot may be a backup on a second device, whose writes are older than the first device's word that it had none.
+	if c.Client.Rebooted {
+		c.Client.Rebooted = false
+		c.Client.Heard = false
+	}
 	if o.owed == 0 {
 		c.Client.Heard = true
 		return true

@@ -38,6 +38,7 @@ func (p *Phone) setAside(it runstore.Item, fault error) {
 		p.noteLostRun(it)
 		p.noteDamage(it.Fault(fault))
 		p.salvage(fault)
+		p.faults.recovered = true // so the server sends it again, and asks for any sound run that it was sent in place of
 		p.reportSoon()
 	}
 }

@@ -7,20 +7,19 @@ import (
 	"lifeboat/internal/model/pack"
 )
 
-// scrub is done at each sync. It checks one of the runs that others rely on this phone for, and one share, so that damage is found
-// while other copies still exist. Now and then it writes one copy of the identity afresh, which moves the two apart on disk.
+// scrub is done at each sync. It checks one run and one share, so that damage is found while other copies still exist.
+// Now and then it writes one copy of the identity afresh, which moves the two apart on disk.
 func (p *Phone) scrub() {
 	p.faults.scrubs++
+	turn := p.faults.scrubs + int(p.outbox.next.Boot>>16&0xffff) // each boot starts elsewhere
 	if items := p.runStore.Items(); len(items) > 0 {
-		if it := items[p.faults.scrubs%len(items)]; p.mirror != nil || it.Parts.Has(run.Paged) || p.onDuty(it) {
-			p.checkRun(it)
-		}
+		p.checkRun(items[turn%len(items)])
 	}
 	if p.roster.Closed() {
 		p.checkUnarchived()
 	}
 	if shares := p.shares.Items(); len(shares) > 0 {
-		p.checkShare(shares[(p.faults.scrubs+int(p.outbox.next.Boot>>16&0xffff))%len(shares)]) // each boot starts elsewhere
+		p.checkShare(shares[turn%len(shares)])
 	}
 	if p.mirror == nil && p.faults.scrubs%16 == 1 {
 		p.store.Put(identityKeys[p.faults.scrubs/16%len(identityKeys)], pack.Record(p.id))
@@ -45,6 +44,5 @@ func (p *Phone) checkRun(it runstore.Item) {
 	}
 	if err = r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 		p.setAside(it, err)
-		p.faults.recovered = true // it may have been sent in place of a sound run of the same positions
 	}
 }

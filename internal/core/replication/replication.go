@@ -49,6 +49,7 @@ type Replicator struct {
 	confirmations confirmations
 
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
+	resent     event.Spans // those of them that were here already when they were sent again, and so may have been safe before
 	backlog    event.Spans // those of them that came in bulk; their copies give way to everything that is more urgent
 	unmirrored event.Spans // new entries that mirrors have yet to be sent
 
@@ -86,6 +87,9 @@ func (r *Replicator) now() time.Duration { return r.clock.Now.Mono }
 // Unsafe is the writes that somebody is waiting to hear are safe.
 func (r *Replicator) Unsafe() event.Spans { return r.unsafe }
 
+// NeverSafe is the unsafe writes that are getting their first copies, or whose authors still have them.
+func (r *Replicator) NeverSafe() event.Spans { return r.unsafe.Minus(r.resent) }
+
 // Backlog is the unsafe writes that came in bulk.
 func (r *Replicator) Backlog() event.Spans { return r.backlog }
 
@@ -106,6 +110,13 @@ func (r *Replicator) Committed(stamped event.Spans) {
 func (r *Replicator) Await(set event.Spans) {
 	r.unsafe = r.unsafe.Union(set)
 	r.Recount()
+}
+
+// AwaitOutside is Await for entries that came from no phone's outbox. Call it before they fill any holes. Those that
+// the server had already may be safe on phones that are away.
+func (r *Replicator) AwaitOutside(set event.Spans) {
+	r.resent = r.resent.Union(r.history.Ledger.Held(set.Intersect(r.history.Extent).Minus(r.unsafe)))
+	r.Await(set)
 }
 
 // Reported notes that a client has said what it holds.

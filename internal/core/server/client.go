@@ -67,6 +67,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	if m.Recovered {
 		h.Retry(true)
+		s.upkeep.syncer.RefillSoon(h)
 		s.rebuild.fetcher.Resurvey()
 	}
 	c.Reported = true

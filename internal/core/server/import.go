@@ -32,7 +32,7 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	}
 	at := s.place(e)
 	placed := event.Spans{at.Span()}
-	s.writes.replicator.Await(placed)
+	s.writes.replicator.AwaitOutside(placed)
 	s.writes.replicator.Defer(placed)
 	return at, nil
 }

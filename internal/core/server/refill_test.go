@@ -37,6 +37,25 @@ func TestAPhoneThatKeepsAllIsSentWhatItHasLost(t *testing.T) {
 	s.expectRebuildsAlone(archivist)
 }
 
+// Each loss is found at a different sync, and all of them well within the pause that follows a refill.
+func TestAPhoneThatKeepsAllFindsItsDamagedPhotosAndIsSentThemAgain(t *testing.T) {
+	s, archivist := withArchivist(t, 0)
+	s.photograph(4)
+	s.syncAll()
+	photos := slices.Clone(archivist.RunStore().Large())
+	if len(photos) != 4 {
+		t.Fatalf("it has %d photos", len(photos))
+	}
+	for _, photo := range photos {
+		s.stores[6].Put(photo.Key, []byte("damaged"))
+	}
+	for range 4 * archivist.RunStore().Len() {
+		archivist.Sync(s.now)
+		s.run(200 * time.Millisecond)
+	}
+	s.expectRebuildsAlone(archivist)
+}
+
 func TestAPhoneThatKeepsAllIsRefilledOnceItHasRoom(t *testing.T) {
 	s, archivist := withArchivist(t, 0)
 	archivist.SetBudget(120_000)

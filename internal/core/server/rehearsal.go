@@ -32,7 +32,7 @@ func NewRehearsal(saved event.Spans, yields func() bool) *Rehearsal {
 // are still being copied. Those would come from their authors' outboxes, which a rehearsal leaves alone.
 func (s *Server) Saved() (saved event.Spans, notYet int) {
 	held := s.ledger.Held(s.history.Extent)
-	saved = held.Minus(s.writes.replicator.Unsafe()).Minus(s.upkeep.large.NeverKept())
+	saved = held.Minus(s.writes.replicator.NeverSafe()).Minus(s.upkeep.large.NeverKept())
 	return saved, held.Len() - saved.Len()
 }
 

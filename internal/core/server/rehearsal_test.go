@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -62,16 +61,13 @@ func TestSavedEntriesThatAreSentAgainAreNotLeftOutOfARehearsal(t *testing.T) {
 		s.restart()
 		s.connect(s.phones[:2]...)
 		s.run(30 * time.Second)
-		var counts [2][2]int // saved, and not yet
-		for i := range counts {
+		for range 2 {
 			send(s.server, "old")
 			send(s.server, "new")
 			s.run(time.Second)
-			saved, notYet := s.server.Saved()
-			counts[i] = [2]int{saved.Len(), notYet}
+			if saved, notYet := s.server.Saved(); saved.Len() != 2 || notYet != 1 {
+				t.Errorf("%s: %d entries count as saved, and %d as not yet", how, saved.Len(), notYet)
+			}
 		}
-		t.Run(how, func(t *testing.T) {
-			knownbug.Expect(t, "N482", counts == [2][2]int{{2, 1}, {2, 1}}, "the entries that count as saved, and as not yet, are %v", counts)
-		})
 	}
 }

@@ -111,8 +111,8 @@ func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err e
 	if err != nil {
 		return nil, err
 	}
+	s.writes.replicator.AwaitOutside(event.SpansOf(holes...))
 	s.keepOwn(runs)
-	s.writes.replicator.Await(event.SpansOf(holes...))
 	return unstamped, nil
 }
 

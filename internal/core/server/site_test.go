@@ -27,6 +27,7 @@ type site struct {
 	store     *memstore.Store
 	fileCache *memstore.FileCache
 	phones    []*phone.Phone
+	stores    []*memstore.Store // of the phones that enrol made
 	conns     map[server.Conn]*phone.Phone
 	last      server.Conn
 	told      map[event.ID]event.State
@@ -68,6 +69,7 @@ func (s *site) enrol(pc phone.Config) {
 		s.t.Fatal(err)
 	}
 	pc.Random = s.random
+	s.stores = append(s.stores, st)
 	s.phones = append(s.phones, must(phone.Open(st, pc)))
 	s.connect(s.phones[n])
 }

@@ -127,7 +127,7 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 	at := s.place(e)
 	s.Commit()
 	s.writes.replicator.NoteOutside(at, e.Body)
-	s.writes.replicator.Await(event.Spans{at.Span()})
+	s.writes.replicator.AwaitOutside(event.Spans{at.Span()})
 	return e.ID, nil
 }
 

@@ -38,6 +38,14 @@ func (b *backoff) try(now, period time.Duration, lost bool) bool {
 	return true
 }
 
+// RefillSoon ends the pause in a phone's refills. It is for a phone that has gained room or found damage, since the
+// pause is meant only for one that drops what it is sent.
+func (s *Syncer) RefillSoon(h *clients.Client) {
+	p := s.phones.Of(h)
+	p.tailRefills = backoff{}
+	p.pageRefills = backoff{}
+}
+
 // refillTail stops counting as sent what a phone no longer has of the page that is being filled, if that would fit.
 func (s *Syncer) refillTail(c *clients.Session, a *wire.Appetite) {
 	h := c.Client

@@ -110,10 +110,8 @@ func (s *Syncer) Forget(h *clients.Client) { s.phones.Reset(h) }
 func (s *Syncer) Ask(c *clients.Session, appetite *wire.Appetite) {
 	h := c.Client
 	if appetite.Room > h.Space.Room+h.Space.Room/4 {
-		p := s.phones.Of(h)
-		p.noRoomFor = nil
-		p.tailRefills = backoff{}
-		p.pageRefills = backoff{}
+		s.phones.Of(h).noRoomFor = nil
+		s.RefillSoon(h)
 	}
 	s.refillTail(c, appetite)
 	s.sessions.Of(c).appetite = appetite
