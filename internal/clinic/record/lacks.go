@@ -45,8 +45,12 @@ func allergyVerdict(missing History, d Doubt) string {
 
 func (s Site) caveat(d Doubt) string {
 	switch {
+	case d.Offline && d.Rebuilding:
+		return "No server, and the last one was still gathering records, so this chart may lack anything."
 	case d.Offline && d.AsOf == 0:
 		return "No server: this chart has only what was written on this phone."
+	case d.Offline && (d.Gaps || d.Unheard != 0):
+		return s.caveat(Doubt{Offline: true, AsOf: d.AsOf}) + " Some earlier records may not have reached the server either."
 	case d.Offline:
 		return "No server: this chart is as of " + s.clock(d.AsOf) + ", and may lack anything written since."
 	case d.Since != 0 && !d.Gaps:

@@ -18,7 +18,8 @@ const maxAppended = 1 << 15
 
 // A Basis is the history as a list finds it.
 type Basis struct {
-	asOf        int64 // Unix milliseconds
+	asOf        int64  // Unix milliseconds
+	standing    string // the site's, at that time
 	known, held event.Spans
 	version     uint64
 	shared      charts.SharedVersion
@@ -30,9 +31,9 @@ type Basis struct {
 }
 
 // Basis is the history as it is now. The caller passes it to Confirm and, if that fails, to Renew.
-func (l *Lister) Basis(asOf int64, shared charts.SharedVersion) Basis {
+func (l *Lister) Basis(asOf int64, standing string, shared charts.SharedVersion) Basis {
 	known := l.history.Ledger.Known()
-	b := Basis{asOf: asOf, known: known, held: l.history.Ledger.Held(known), version: l.version(), shared: shared}
+	b := Basis{asOf: asOf, standing: standing, known: known, held: l.history.Ledger.Held(known), version: l.version(), shared: shared}
 	b.wards = roster.Wards(slices.Values(l.history.Roster.Members()))
 	b.authors = l.history.Roster.AuthorFacts()
 	b.unheard = fmt.Sprint(l.history.Roster.Unheard())

@@ -18,7 +18,7 @@ func (s *Server) sendLists() {
 	if !s.reads.lister.Due(s.now.Mono) {
 		return
 	}
-	basis := s.reads.lister.Basis(s.clock.Present(), s.sharedVersion())
+	basis := s.reads.lister.Basis(s.clock.Present(), string(s.stateNow()), s.sharedVersion())
 	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {

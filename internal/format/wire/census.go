@@ -17,6 +17,8 @@ type List struct {
 	_      struct{} `cbor:",toarray"`
 	Packed []byte   // deflated changes; empty if the phone has the newest list
 	AsOf   int64    // Unix milliseconds
+	// Standing is the site's at that time. Unless it is "whole", the list may lack records from before then.
+	Standing string
 }
 
 // AskCharts asks for charts that are behind and that nobody has open.

@@ -1,7 +1,6 @@
 package app
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -84,6 +83,8 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 		return said.standing, !said.mayLack
 	case serving(engine) && a.rebuilding(engine):
 		return rebuilding, false
+	case !serving(engine):
+		return a.assurance(engine).Standing, false
 	}
 	return engine.Standing, false
 }
@@ -175,13 +176,7 @@ func (a *App) partial(entity event.Entity, named bool) bool {
 }
 
 // asOf is the time up to which the phone can vouch for its ward, in Unix milliseconds.
-func (a *App) asOf(engine phone.Status) int64 {
-	if a.chartCache == nil {
-		return engine.AsOf
-	}
-	_, listedAt := a.chartCache.List()
-	return cmp.Or(listedAt, engine.AsOf)
-}
+func (a *App) asOf(engine phone.Status) int64 { return a.assurance(engine).AsOf }
 
 // boardLacks says how the board and the blood list may differ from the server's, if they may.
 func (a *App) boardLacks(engine phone.Status) string {
@@ -195,6 +190,8 @@ func (a *App) boardLacks(engine phone.Status) string {
 		return "This phone is behind on one chart. A patient, an allergy or a unit of blood may be missing."
 	case n > 1:
 		return fmt.Sprintf("This phone is behind on %d charts. Patients, allergies and blood may be missing.", n)
+	case !serving(engine) && a.assurance(engine).Standing == rebuilding:
+		return "No server, and the last one was still gathering records. Patients may be missing, or have left."
 	case !serving(engine) && listedAt != 0:
 		return "No server: anything written on other phones since it was last heard is missing."
 	case !a.listed.fresh() || a.behind.folding:

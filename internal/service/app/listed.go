@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/service/app/chartcache"
 )
 
 // listHolds is how long after asking for a list the phone may still say that its board is current.
@@ -21,8 +22,9 @@ type listed struct {
 
 type heardList struct {
 	*census.List
-	asOf  int64
-	asked time.Time
+	asOf     int64
+	standing string
+	asked    time.Time
 }
 
 // since goes by the wall clock, since the other stands still while a phone sleeps.
@@ -71,6 +73,9 @@ func (a *App) takeList() {
 	}
 	old, _ := a.files().List()
 	a.files().Adopt(adopted.List, adopted.asOf, a.host.Status().Self.Ward, now())
+	if adopted.standing != rebuilding {
+		a.files().Assure(chartcache.Assurance{AsOf: adopted.asOf, Standing: adopted.standing})
+	}
 	a.listed.newest = heard
 	a.listed.adopted = adopted.asked
 	for entity := range a.board.Lines {
@@ -83,7 +88,7 @@ func (a *App) takeList() {
 
 // readList gives nil for changes that do not lead to a signed list, and has the whole list asked for next.
 func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
-	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, asked: a.listed.asked}
+	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, standing: answer.Standing, asked: a.listed.asked}
 	if len(answer.Packed) == 0 {
 		return heard
 	}
@@ -97,4 +102,16 @@ func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
 		return nil
 	}
 	return heard
+}
+
+// assurance is the last word on how current this phone's charts are. It comes with the list or, until there is one, with
+// the last sync. A server that is rebuilding gives none, since it may lack records of any age.
+func (a *App) assurance(engine phone.Status) chartcache.Assurance {
+	switch {
+	case a.chartCache != nil && a.chartCache.Assurance().AsOf != 0:
+		return a.chartCache.Assurance()
+	case engine.Standing == rebuilding:
+		return chartcache.Assurance{Standing: rebuilding}
+	}
+	return chartcache.Assurance{AsOf: engine.AsOf, Standing: engine.Standing}
 }

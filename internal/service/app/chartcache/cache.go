@@ -56,6 +56,8 @@ type progress struct {
 	Cleared map[event.Entity]event.Spans
 	// Sought is the other positions that, by that answer, may hide one and are on no reachable phone.
 	Sought map[event.Entity]event.Spans
+	// Assurance is how current all this is. Releases up to 0.6.0 stored none, and went by the time of the list.
+	Assurance *Assurance
 }
 
 func noProgress() progress { return progress{Slices: map[string]event.Span{}} }
@@ -80,6 +82,9 @@ func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *C
 	c := &Cache{
 		store: st, changed: changed, cards: map[event.Entity]*Card{}, trays: map[event.Entity][]byte{},
 		read: saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
+	}
+	if c.read.Assurance == nil {
+		c.Assure(Assurance{AsOf: saved.AsOf})
 	}
 	for _, card := range saved.Cards {
 		c.cards[card.Entity] = card
