@@ -3,6 +3,8 @@ package api
 import (
 	_ "embed"
 	"net/http"
+
+	"lifeboat/internal/service/api/reply"
 )
 
 // description is the API in OpenAPI. Tests hold every route, and every answer that they get, to it.
@@ -23,5 +25,5 @@ type router struct {
 
 func (r *router) Handle(pattern string, handler http.Handler) {
 	r.patterns = append(r.patterns, pattern)
-	r.mux.Handle(pattern, handler)
+	r.mux.Handle(pattern, reply.WithKnownEnd(handler))
 }

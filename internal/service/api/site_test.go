@@ -122,6 +122,7 @@ type request struct {
 	method, path, body, key string
 	role                    token.Role
 	header                  http.Header
+	http10                  bool
 	unread                  bool // the answer is not kept, so that a benchmark's heap has only the server's share
 }
 
@@ -132,6 +133,9 @@ func (s *site) do(in request) *httptest.ResponseRecorder {
 		in.method = http.MethodPost
 	}
 	r := httptest.NewRequest(in.method, in.path, strings.NewReader(in.body))
+	if in.http10 {
+		r.ProtoMinor = 0
+	}
 	maps.Copy(r.Header, in.header)
 	if secret, ok := s.secrets[cmp.Or(in.role, token.Operator)]; ok {
 		r.Header.Set("Authorization", "Bearer "+secret)
