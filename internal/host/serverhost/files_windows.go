@@ -1,6 +1,6 @@
 package serverhost
 
-import "net"
+import "math"
 
-// sparingFiles has nothing to do, since sockets and files share no small limit here.
-func sparingFiles(listener net.Listener) net.Listener { return listener }
+// openFileLimit is as good as none, since sockets and files share no small limit on Windows.
+func openFileLimit() int { return math.MaxInt32 }

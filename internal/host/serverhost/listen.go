@@ -29,6 +29,7 @@ type web struct {
 	listening  *net.TCPAddr
 	ip         net.IP // at which others reach it
 	server     *http.Server
+	limit      *connectionLimit
 	unannounce func() error
 }
 
@@ -49,7 +50,7 @@ func (h *Host) listen() error {
 	if err != nil {
 		return fmt.Errorf("cannot listen on %q: %w", h.cfg.Listen, err)
 	}
-	h.web = &web{listening: listener.Addr().(*net.TCPAddr)}
+	h.web = &web{listening: listener.Addr().(*net.TCPAddr), limit: limitConnections(listener, openFileLimit(), h.cfg.Log)}
 	h.useAddress(reachableIP(h.web.listening.IP, h.cfg.Interfaces, nil))
 	leaves, err := h.leaves()
 	if err != nil {
@@ -65,7 +66,7 @@ func (h *Host) listen() error {
 		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug), ConnState: link.WatchHandshakes(leaves.NoteHandshake),
 	}
 	secure := link.ServerTLS(leaves.GetCertificate)
-	go h.web.server.Serve(link.Secure(sparingFiles(listener), secure)) //nolint:errcheck // it ends only when it is closed
+	go h.web.server.Serve(link.Secure(h.web.limit, secure)) //nolint:errcheck // it ends only when it is closed
 	return nil
 }
 
@@ -117,6 +118,11 @@ func (h *Host) routes() http.Handler {
 }
 
 func (h *Host) acceptLink(w http.ResponseWriter, r *http.Request) {
+	if !h.web.limit.hasRoomForPhones() {
+		w.Header().Set("Connection", "close")
+		http.Error(w, h.web.limit.advice(), http.StatusServiceUnavailable)
+		return
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), holdLinks)
 	defer cancel()
 	began := time.Now()

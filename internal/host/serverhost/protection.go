@@ -99,8 +99,10 @@ func (h *Host) reviewProtection(c *core) {
 			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
 		}
 		protection := g.judge()
-		if warning := c.callers.warning(time.Now()); warning != "" {
-			protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
+		for _, warning := range []string{c.callers.warning(time.Now()), h.web.limit.warning()} {
+			if warning != "" {
+				protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
+			}
 		}
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)
