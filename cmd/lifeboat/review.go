@@ -11,21 +11,26 @@ import (
 
 func newReviewCommand() *cobra.Command {
 	return group("review", "See what revoked phones and servers wrote, and accept what is true",
-		newReviewListCommand(), newReviewAcceptCommand(), newReviewActsCommand(), newReviewDismissCommand())
+		newReviewListCommand(), newReviewAcceptCommand(), newReviewRejectCommand(), newReviewActsCommand(), newReviewDismissCommand())
 }
 
 func newReviewListCommand() *cobra.Command {
 	var dir string
+	var rejected bool
 	cmd := &cobra.Command{
 		Use:   "list --data DIR",
 		Short: "Print the events that are held out of the history, one line of JSON each",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				if rejected {
+					return printEach(ctx, cmd, c.Rejected)
+				}
 				return printEach(ctx, cmd, c.ForReview)
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&rejected, "rejected", false, "print those that have been rejected, instead of those that wait")
 	serverDataFlag(cmd, &dir)
 	return cmd
 }
@@ -43,6 +48,26 @@ func newReviewAcceptCommand() *cobra.Command {
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				return confirmAct(cmd, c, c.Accept(ctx, ids), "Accepted %d.", len(ids))
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	return cmd
+}
+
+func newReviewRejectCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "reject --data DIR ID...",
+		Short: "Set held events aside as false; they are kept, and can still be accepted",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ids, err := parseEach(args, (*event.ID).UnmarshalText)
+			if err != nil {
+				return err
+			}
+			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				return confirmAct(cmd, c, c.Reject(ctx, ids), "Rejected %d. They are kept: see `lifeboat review list --rejected`.", len(ids))
 			})
 		},
 	}

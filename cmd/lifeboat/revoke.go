@@ -22,7 +22,8 @@ func newRevokePhoneCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirmAct(cmd, c, c.Revoke(ctx, args[0]), "Revoked the phone %s.", args[0])
+				return confirmAct(cmd, c, c.Revoke(ctx, args[0]),
+					"Revoked the phone %s. What it wrote until now stays in the charts: the console lists that under Phones.", args[0])
 			})
 		},
 	}

@@ -48,7 +48,7 @@ function silence() {
 }
 
 /** @param {string} text */
-const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 /**
  * Posts a file of any size, and takes as long as that needs. Unlike fetch, it can tell how far it has got.

@@ -2,6 +2,7 @@
 import { fill, h } from "../common/dom.js";
 import { call, Refusal } from "./api.js";
 import { clockWarning } from "./clock.js";
+import { fileProblem } from "./files.js";
 import { headings } from "./headings.js";
 import { closeMission } from "./screens/closing.js";
 import { enrol } from "./screens/enrol.js";
@@ -18,7 +19,7 @@ import { setup } from "./screens/setup.js";
 import { signIn } from "./screens/signin.js";
 import { forgetSlips } from "./slips.js";
 import { card, refresh } from "./ui.js";
-import { some } from "./words.js";
+import { showTimesIn, some } from "./words.js";
 
 /** @import { Addresses, Screen, Status } from "./types.js" */
 
@@ -107,6 +108,7 @@ async function follow(screen, live, silence) {
   while (live.isConnected) {
     try {
       const status = /** @type {Status} */ (await call("GET", "status"));
+      showTimesIn(status.zone);
       refresh(live, understudy(status) ?? (await screen.live(status)));
       showPending(status);
       fill(silence);
@@ -129,12 +131,14 @@ function show(site, addresses) {
     ([href, [title]]) => title !== "" && h("a", { href, "aria-current": href === open && "page" }, title),
   );
   const signOut = h("button", { onclick: () => call("DELETE", "session").then(() => location.reload()) }, "Sign out");
+  fill(fileProblem);
   const [live, silence] = [h("div"), h("p", { id: "silence", role: "alert" })];
   fill(
     document.body,
     h("header", {}, h("strong", {}, site), links, signOut),
     clockWarning,
     pending,
+    fileProblem,
     silence,
     h("main", {}, screen.before, live, screen.after),
   );

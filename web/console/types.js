@@ -4,6 +4,7 @@
  * @typedef {object} Status
  * @property {"rebuilding" | "gaps" | "caught-up" | "whole" | "spare" | "standby"} state
  * @property {string} site
+ * @property {string} [zone]
  * @property {string} as_of
  * @property {boolean} stale
  * @property {string[]} pending
@@ -13,6 +14,7 @@
  * @property {number} waiting_for_phones
  * @property {{phones: number, among: string[], until: string}} [roll_call]
  * @property {number} for_review
+ * @property {number} rejected
  * @property {number} held_acts
  * @property {boolean} stamping
  * @property {boolean} closed
@@ -135,7 +137,7 @@
 /**
  * @typedef {object} Lacking
  * @property {Pick<Status, "state" | "missing" | "unheard" | "except">} standing
- * @property {(Entity & {missing: number, in_care: boolean, care_unknown: boolean, name: string, ward: string, bed?: string, latest?: Hole})[]} charts
+ * @property {(Entity & {missing: number, in_care: boolean, care_unknown: boolean, place_unsure: boolean, name: string, ward: string, bed?: string, latest?: Hole})[]} charts
  * @property {(Gaps["find"][number] & {last_carer: string, last_record?: string})[]} phones
  * @property {number} uncounted
  * @property {number} unproved

@@ -29,10 +29,10 @@ export function table(headings, rows) {
     h(
       "tr",
       {},
-      cells.map((cell) => h("td", {}, cell)),
+      cells.map((cell, i) => h("td", { "data-heading": headings[i] }, cell)),
     ),
   );
-  return h("table", {}, h("thead", {}, head), h("tbody", {}, body));
+  return h("table", { class: "list" }, h("thead", {}, head), h("tbody", {}, body));
 }
 
 /**

@@ -17,9 +17,29 @@ export function duration(seconds) {
   return count(Math.round(seconds / 86400), "day");
 }
 
+/** The time zone of the device that shows the console. */
+export const deviceZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+
+let timeZone = deviceZone;
+
+/** @param {string | undefined} siteZone Times are shown in the site's zone, once it has one. */
+export const showTimesIn = (siteZone) => void (timeZone = siteZone || deviceZone);
+
+/** For a page that may be printed, and read elsewhere. */
+export const zoneNote = () => `Times are in ${timeZone}.`;
+
 /** @param {string} time As the API gives it. */
 export const moment = (time) =>
-  new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+  new Date(time).toLocaleString("en-GB", {
+    day: "numeric",
+    month: "short",
+    hour: "2-digit",
+    minute: "2-digit",
+    timeZone,
+  });
+
+/** The present, with its year. */
+export const today = () => new Date().toLocaleString("en-GB", { dateStyle: "long", timeStyle: "short", timeZone });
 
 /** @param {string} date Such as 2027-03-01. */
 export const day = (date) => new Date(date).toLocaleDateString("en-GB", { dateStyle: "long", timeZone: "UTC" });

@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { screenshot } from "./browser.js";
+import { controlsCutOff, phoneScreen, screenshot } from "./browser.js";
 import { openConsole, press } from "./operator.js";
 import { Phone } from "./phone.js";
 import { binary, eventually, Site } from "./site.js";
@@ -80,6 +80,21 @@ test("after a fire", async (t) => {
     assert.match((await page.pdf({ format: "A4" })).toString("latin1"), /\/Count 1\b/);
   });
 
+  await t.test("a phone that is written off is still not called heard, and times are the site's", async () => {
+    site.run("write-off", "phone", "ambulance");
+    await sees("1 phone written off or revoked, and not heard from: ambulance");
+    assert.equal(await page.getByText("No phone is unheard").count(), 0);
+    site.run("write-off", "phone", "ambulance", "--undo");
+    await press(page, "Overview");
+    await page.getByLabel("Time zone").fill("Asia/Kathmandu");
+    await press(page, "Set the zone");
+    await sees("reads times in Asia/Kathmandu");
+    await press(page, "The rebuild's report");
+    await sees("Times are in Asia/Kathmandu");
+    const there = { timeStyle: /** @type {const} */ ("short"), timeZone: "Asia/Kathmandu" };
+    await sees(`${new Date(status().checkpoint.time).toLocaleTimeString("en-GB", there)}, covers`);
+  });
+
   await t.test("the list names the patient's bed and the phone's carer, and can be saved", async () => {
     await press(page, "The full list");
     await sees("Patients in care: 1");
@@ -128,6 +143,8 @@ test("after a fire", async (t) => {
 
   await t.test("what a revoked phone wrote is reviewed, and only what is ticked is accepted", async () => {
     const stolen = wardPhones[2] ?? assert.fail();
+    stolen.stdin.write(`${JSON.stringify({ type: "patient", key: "P-8", kind: "note", body: { text: "in time" } })}\n`);
+    await eventually(() => assert.equal(status().events, 4));
     site.run("revoke", "phone", "ward-3");
     for (const text of ["genuine", "forged"]) {
       stolen.stdin.write(`${JSON.stringify({ type: "patient", key: `P-${text}`, kind: "note", body: { text } })}\n`);
@@ -137,10 +154,70 @@ test("after a fire", async (t) => {
     await sees("Held for review: 2 records");
     await press(page, "Review them");
     await page.getByRole("row", { name: "text: genuine" }).getByRole("checkbox").check();
+    stolen.stdin.write(`${JSON.stringify({ type: "patient", key: "P-late", kind: "note", body: { text: "late" } })}\n`);
+    await page.getByRole("row", { name: "text: late" }).waitFor(); // and the tick stays
     await screenshot(page, "review");
     await press(page, "Accept the ticked records");
     await sees("1 record accepted");
     await page.getByRole("row", { name: "text: genuine" }).waitFor({ state: "detached" });
-    assert.deepEqual([status().events, status().for_review], [4, 1]);
+    assert.deepEqual([status().events, status().for_review], [5, 2]);
+  });
+
+  await t.test("that restart has left the rebuild's proof as it was", () => {
+    assert.equal(status().checkpoint.code, code);
+  });
+
+  await t.test("the list of phones leads to what the thief wrote before the revocation", async () => {
+    await press(page, "Phones");
+    await press(page, "What it wrote");
+    await press(page, "Show what it wrote");
+    await page.getByRole("row", { name: /P-8.*in time.*ward-3/ }).waitFor();
+  });
+
+  await t.test("a record can be rejected", async () => {
+    await page.getByRole("row", { name: "text: forged" }).getByRole("checkbox").check();
+    await press(page, "Reject the ticked records");
+    await sees("These are kept, and stay out of the charts");
+    await screenshot(page, "rejected");
+    await eventually(() => assert.deepEqual([status().for_review, status().rejected, status().pending], [1, 1, []]));
+  });
+
+  await t.test("every button can be reached on a screen 390 pixels wide", async () => {
+    await page.setViewportSize(phoneScreen.viewport);
+    const screens = {
+      overview: "Rehearse a rebuild",
+      phones: "Change ward",
+      servers: "Revoke",
+      enrol: "Ward",
+      patients: "Find the records",
+      report: "Save as CSV",
+      files: "FHIR R4",
+      close: "archive",
+      missing: "Save the charts",
+      proof: "Checked by",
+      review: "Accept them after all",
+    };
+    for (const [name, text] of Object.entries(screens)) {
+      await page.goto(`${site.url}/console/#${name}`);
+      await page.reload();
+      await sees(text);
+      await screenshot(page, `narrow-${name}`);
+      assert.deepEqual(await controlsCutOff(page), [], name);
+    }
+    for (const name of ["Ward", "Blood", "More"]) {
+      await ambulance.press(name);
+      assert.deepEqual(await controlsCutOff(ambulance.page), [], name);
+    }
+  });
+
+  await t.test("the rejection outlives the server, and the record can still be accepted", async () => {
+    await site.destroy();
+    await site.serve("--kit", site.kit);
+    await eventually(() => assert.deepEqual([status().for_review, status().rejected], [1, 1]));
+    const { id, body } = JSON.parse(site.run("review", "list", "--rejected"));
+    assert.deepEqual([body.text, JSON.parse(site.run("review", "list")).body.text], ["forged", "late"]);
+    site.run("review", "accept", id);
+    assert.deepEqual([status().for_review, status().rejected], [1, 0]);
+    assert.throws(() => site.run("review", "reject", id), /in a chart already/);
   });
 });

@@ -57,3 +57,16 @@ export function trust(home, authority) {
 export async function screenshot(page, name) {
   if (process.env.SHOTS) await page.screenshot({ path: join(process.env.SHOTS, `${name}.png`), fullPage: true });
 }
+
+/**
+ * The labels of a page's buttons, links and fields that reach past the side of the screen.
+ * @param {import("playwright-core").Page} page
+ */
+export const controlsCutOff = (page) =>
+  page
+    .locator("button, a, input, select")
+    .evaluateAll(
+      (controls, width) =>
+        controls.filter((c) => c.getBoundingClientRect().right > width + 1).map((c) => c.textContent),
+      page.viewportSize()?.width ?? 0,
+    );

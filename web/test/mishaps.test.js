@@ -73,8 +73,13 @@ test("a phone's mishaps", async (t) => {
     await site.serve("--kit", site.kit);
     await phone.press("More");
     await phone.press("The server has a new address");
+    const stranger = await Site.found();
+    t.after(() => stranger.destroy());
+    await phone.fill({ "The address on the server's screen": stranger.url });
+    await phone.press("Look there");
+    await phone.sees("No server of this site has answered there");
     await phone.scan(picture((await site.api("addresses")).server));
-    await phone.sees("Looking there");
+    await phone.sees("Connected to the server");
     await eventually(() => assert.deepEqual(notes(), ["after the close", "with no room"]));
   });
 

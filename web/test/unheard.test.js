@@ -19,6 +19,32 @@ test("after a restart with no phone in reach, the overview still says how to bri
   await site.serve();
   await page.reload();
   await page.getByText("Is the address the one that the phones know?").waitFor();
+  await press(page, "Exports and kit");
+  await press(page, "CSV, for a spreadsheet");
+  await page.getByText("The file was not saved. No phone has reached this server").waitFor();
+  await site.stop();
+  await press(page, "FHIR R4");
+  await page.getByText(/The file was not saved. The server/).waitFor();
+});
+
+test("a server that dies before its first checkpoint still has a report of its rebuild", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  for (const name of ["a", "b", "c"]) {
+    const phone = await commandLinePhone(site, name);
+    t.after(() => phone.kill());
+  }
+  const status = () => JSON.parse(site.run("status", "--json"));
+  await eventually(() => assert.equal(status().state, "whole"));
+  await site.destroy();
+  await site.serve("--kit", site.kit);
+  await eventually(() => assert.deepEqual([status().stamping, status().unheard], [true, []]));
+  site.run("confirm-roster");
+  await eventually(() => assert.deepEqual([status().state, status().checkpoint], ["whole", null]));
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  await press(page, "The rebuild's report");
+  await page.getByText("nothing to compare").waitFor();
 });
 
 test("the sign-in of a replacement's first run is not taken for an old one", async (t) => {

@@ -70,6 +70,8 @@ func (d *Desk) describe(c roster.Change) string {
 		return "the cancellation of a slip for " + c.Cancel.Name
 	case c.Review != nil:
 		return fmt.Sprintf("the acceptance of %d reviewed events", len(c.Review.Events))
+	case len(c.Reject) > 0:
+		return fmt.Sprintf("the rejection of %d reviewed events", len(c.Reject))
 	case len(c.Dismiss) > 0:
 		return fmt.Sprintf("the dismissal of %d acts of a revoked server", c.Dismiss.Len())
 	case c.Founding != nil:

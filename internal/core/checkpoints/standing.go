@@ -1,6 +1,7 @@
 package checkpoints
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,29 +45,22 @@ func (k *Keeper) Standing() *Standing {
 	return st
 }
 
-// telling is the newest checkpoint from before this server started. But one of its own key covers only what it had got
-// back, so matching that proves nothing of the rebuild. It tells only where the rebuild was proved, or there was none.
+// telling is the checkpoint that a rebuild is judged by: the newest that another server signed. One of this server's own
+// key covers only what it had got back, so matching that proves nothing of the rebuild. Its own is given only if the
+// history does not bear it out, or if no other server has stamped anything.
 func (k *Keeper) telling() *earlier {
-	all := k.all()
-	if len(all) == 0 {
+	var own *earlier
+	for _, e := range slices.Backward(k.all()) {
+		verdict := k.verdictOn(e)
+		if e.Server.Key != k.identity.Cert.Key || verdict != checkpoint.Matches && verdict != checkpoint.Checking {
+			return e
+		}
+		own = cmp.Or(own, e)
+	}
+	if k.inherited() {
 		return nil
 	}
-	newest := all[len(all)-1]
-	verdict := k.verdictOn(newest)
-	if newest.Server.Key != k.identity.Cert.Key || verdict != checkpoint.Matches && verdict != checkpoint.Checking {
-		return newest
-	}
-	if len(all) == 1 {
-		if k.inherited() {
-			return nil
-		}
-		return newest
-	}
-	before := all[len(all)-2]
-	if k.verdictOn(before) != checkpoint.Matches || k.leftOut(newest) > 0 {
-		return before
-	}
-	return newest
+	return own
 }
 
 // inherited reports whether another server stamped any of the history.

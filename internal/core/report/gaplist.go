@@ -41,7 +41,8 @@ type chartGaps struct {
 	missing int
 	unnamed int // of those
 	holes   []briefHole
-	oldest  int // its place in holes
+	oldest  int    // its place in holes
+	kinds   uint64 // the kinds of all its holes, each as its kindBit
 }
 
 // A briefHole is a Hole in 40 bytes, with no pointer for the collector to follow.
@@ -137,9 +138,11 @@ func (s *Snapshot) ListGaps(l Listing) (*GapList, error) {
 		place := int(places[chart] - 1)
 		gaps := &list.charts[place]
 		gaps.missing++
+		kind := kinds.of(e.Kind)
+		gaps.kinds |= kindBit(int(kind))
 		search.lacks(place, e, len(e.Entities) == 1 || e.Entities[0] == gaps.entity)
 		if chosen.has(e.Position) {
-			gaps.keep(briefHole{e.Position.Term, e.ID.Boot, e.Time, e.Position.Seq, e.ID.Phone, e.ID.Counter, kinds.of(e.Kind)}, chosen.perChart)
+			gaps.keep(briefHole{e.Position.Term, e.ID.Boot, e.Time, e.Position.Seq, e.ID.Phone, e.ID.Counter, kind}, chosen.perChart)
 		}
 	})
 	list.kinds = kinds.names
@@ -229,6 +232,19 @@ func (l *GapList) Chart(i int) (EntityGaps, iter.Seq[Hole]) {
 			}
 		}
 	}
+}
+
+// kindBit stands for a kind in a set of them. A site has about twenty kinds. Any after the 63rd share one bit.
+func kindBit(place int) uint64 { return 1 << min(place, 63) }
+
+// MayLack reports whether one of the charts may lack an entry of any of some kinds. An entry that no index names may be
+// of any kind, and one that is in no chart's count may be any chart's.
+func (l *GapList) MayLack(i int, kinds []string) bool {
+	g := &l.charts[i]
+	return g.unnamed > 0 || l.Head.Uncounted > 0 || l.Head.Unproved > 0 || slices.ContainsFunc(kinds, func(kind string) bool {
+		place := slices.Index(l.kinds, kind)
+		return place >= 0 && g.kinds&kindBit(place) != 0
+	})
 }
 
 func (l *GapList) describe(brief briefHole) Hole {

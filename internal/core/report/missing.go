@@ -32,10 +32,12 @@ type Range struct {
 // EntityGaps is what one chart is known to lack. An entry of two entities is listed under both.
 type EntityGaps struct {
 	event.Entity
-	Missing int    `json:"missing"` // how many entries it lacks, listed or not
-	Unnamed int    `json:"unnamed"` // those of them that no index names, and that so cannot be listed
-	InCare  bool   `json:"in_care"` // left to the caller, since the server knows no medicine
-	Entries []Hole `json:"entries"`
+	Missing int  `json:"missing"` // how many entries it lacks, listed or not
+	Unnamed int  `json:"unnamed"` // those of them that no index names, and that so cannot be listed
+	InCare  bool `json:"in_care"` // left to the caller, since the server knows no medicine
+	// CareUnknown is set, also by the caller, if the patient is not in care by the records that are here, but a missing one could change that.
+	CareUnknown bool   `json:"care_unknown"`
+	Entries     []Hole `json:"entries"`
 }
 
 // A Hole is an entry that an index names, and whose body is missing.

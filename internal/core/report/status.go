@@ -26,12 +26,13 @@ type Status struct {
 	Unsafe    int      `json:"unsafe"` // waiting for their first copies, or for lost ones to be made again
 	Thin      Thin     `json:"thin"`
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
+	Rejected  int      `json:"rejected"`   // besides those, the ones that an operator has rejected
 	HeldActs  int      `json:"held_acts"`  // acts of revoked servers, to be made again or dismissed
 	Damage    []string `json:"damage"`
 	Closed    bool     `json:"closed"` // the mission is, and its phones erase themselves
 	// FromHolders counts the writes that have come, since the server started, from phones that carried them for their authors.
 	FromHolders int `json:"from_holders"`
-	// Checkpoint is the newest from before this server started, or nil.
+	// Checkpoint is the one that this server's rebuild is judged by, or nil.
 	Checkpoint *checkpoints.Standing `json:"checkpoint"`
 	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.
 	WaitingForPhones int `json:"waiting_for_phones"`

@@ -105,14 +105,14 @@ func (q *Queue) Exceptions() (except []string) {
 	}
 	count(len(disowned)-mostNamed, "more phones that a revoked server enrolled")
 	count(q.fromRetired(), "events from a copy of a retired phone; see `lifeboat review`")
-	count(q.listedAndLacked(), "events that an earlier server held for review, until a phone that has them connects")
+	count(len(slices.DeleteFunc(q.lackedIDs(), q.history.Roster.Rejected)), "events that an earlier server held for review, until a phone that has them connects")
 	return except
 }
 
 // fromRetired counts the held events of retired phones. Such a phone is no exception, unless a backup or a copy of it has
 // turned up with writes.
 func (q *Queue) fromRetired() (n int) {
-	for _, id := range q.IDs() {
+	for _, id := range q.Waiting() {
 		if m, _ := q.history.Roster.Member(id.Phone); m.Retired {
 			n++
 		}
@@ -121,11 +121,14 @@ func (q *Queue) fromRetired() (n int) {
 }
 
 // listedAndLacked counts the events that the roster names for review, and whose bodies this server lacks.
-func (q *Queue) listedAndLacked() (n int) {
+func (q *Queue) listedAndLacked() int { return len(q.lackedIDs()) }
+
+// lackedIDs is those events, in no order.
+func (q *Queue) lackedIDs() (ids []event.ID) {
 	for id := range q.history.Roster.Reviewed() {
 		if _, has := q.sizes[held.Key(id)]; !has && !q.history.HasEvent(id) {
-			n++
+			ids = append(ids, id)
 		}
 	}
-	return n
+	return ids
 }

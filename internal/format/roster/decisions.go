@@ -59,6 +59,7 @@ type decisions struct {
 	acts      []Act
 	tokens    map[event.Hash]Token
 	reviewed  map[event.ID]bool // true once accepted
+	rejected  map[event.ID]bool
 	flagged   map[event.ID]bool
 	doubted   event.Spans
 	cancelled map[SlipID]bool
@@ -71,6 +72,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 	if d.tokens == nil {
 		d.tokens = map[event.Hash]Token{}
 		d.reviewed = map[event.ID]bool{}
+		d.rejected = map[event.ID]bool{}
 		d.flagged = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
 		d.renewals = map[string][]Moment{}
@@ -94,6 +96,9 @@ func (d *decisions) apply(at event.Position, c Change) {
 	} else if c.Cancel != nil {
 		d.cancelled[c.Cancel.Slip] = true
 	}
+	for _, id := range c.Reject {
+		d.rejected[id] = true
+	}
 	for _, id := range c.Flagged {
 		d.flagged[id] = true
 	}
@@ -109,7 +114,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 
 func (c Change) byOperator() bool {
 	return c.Revoke != 0 || c.Retire != 0 || c.Close != nil || c.WriteOff != nil || c.RevokeServer != nil || c.Token != nil || c.Cancel != nil || c.Assign != nil ||
-		len(c.Dismiss) > 0 || c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
+		len(c.Dismiss) > 0 || len(c.Reject) > 0 || c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
 }
 
 // Acts is the operators' records, in order. It is the roster's own list, to be read and not kept.
@@ -126,6 +131,10 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
+
+// Rejected reports whether an operator has rejected an event, and none has accepted it. An acceptance prevails
+// whichever came first, since it has put the event in the history.
+func (r *Roster) Rejected(id event.ID) bool { return r.rejected[id] && !r.reviewed[id] }
 
 // Flagged is the imported events of other sites' revoked phones, accepted or not. It is to be read and not kept.
 func (r *Roster) Flagged() map[event.ID]bool { return r.flagged }

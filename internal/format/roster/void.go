@@ -166,6 +166,8 @@ func (r *Roster) wouldChange(c Change) bool {
 		return !known
 	case c.Review != nil:
 		return slices.ContainsFunc(c.Review.Events, func(id event.ID) bool { return !r.reviewed[id] })
+	case len(c.Reject) > 0:
+		return slices.ContainsFunc(c.Reject, func(id event.ID) bool { return !r.rejected[id] && !r.reviewed[id] })
 	case c.Founding != nil:
 		awaited, _ := r.Lacking()
 		return !r.founded || len(awaited) > 0

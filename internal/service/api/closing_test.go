@@ -56,4 +56,5 @@ func TestPhonesEraseOnlyAfterASoundArchiveAndTheKit(t *testing.T) {
 	}
 	s.expect(closeWith(s.kit), http.StatusNoContent, nil)
 	s.await("/api/v1/status", fields{"phones.#.retired": "[true,true,true]", "closed": "true", "events": "3"})
+	s.expect(request{path: "/api/v1/patient-lists", body: "Wristband,Name\nP-2,Omar"}, http.StatusConflict, fields{"error": "the mission is closed"})
 }

@@ -454,6 +454,21 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /zone:
+    post:
+      operationId: setZone
+      summary: Set the site's time zone, such as Africa/Nairobi
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [name], properties: { name: { type: string } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /records:
     get:
       operationId: findRecords
@@ -659,6 +674,21 @@ paths:
           description: It is in force, and pending
           content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
         "204": { description: It is safe }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /rejections:
+    post:
+      operationId: rejectReviewed
+      summary: Set held events aside as false. They are kept, and can still be accepted.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { $ref: "#/components/schemas/Texts" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
   /dismissals:

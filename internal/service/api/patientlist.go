@@ -29,6 +29,8 @@ func (a *api) importPatients(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case errors.As(err, new(patientlist.Unreadable)):
 		return reply.With(http.StatusBadRequest, err)
+	case errors.Is(err, patientlist.ErrClosed):
+		return reply.With(http.StatusConflict, err)
 	case err != nil:
 		return reply.With(http.StatusServiceUnavailable, err)
 	case result.Unsafe > 0:

@@ -16,23 +16,31 @@ const (
 	longestReviewed = 4 << 10
 )
 
-// forReview lists the first of the events that are held for review, and counts them all. It lists the first held acts too.
-func (a *api) forReview(w http.ResponseWriter, r *http.Request) error {
-	held, err := control.ForReview(r.Context(), a.host)
-	if err != nil {
-		return reply.With(http.StatusServiceUnavailable, err)
-	}
+// firstHeld is as much of a list as a browser is shown.
+func firstHeld(held []control.Held) []control.Held {
 	shown := append([]control.Held{}, held[:min(len(held), mostForReview)]...)
 	for i := range shown {
 		if body := shown[i].Body; len(body) > longestReviewed || event.TooDeep(body) {
 			shown[i].Body, _ = json.Marshal(map[string]int{"bytes_not_shown": len(body)}) // a map of numbers always encodes
 		}
 	}
+	return shown
+}
+
+// forReview lists the first of the events that wait for review, and counts them all. It lists the first rejected events
+// and held acts too.
+func (a *api) forReview(w http.ResponseWriter, r *http.Request) error {
+	waiting, rejected, err := control.ForReview(r.Context(), a.host)
+	if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
 	acts, err := control.HeldActs(r.Context(), a.host)
 	if err != nil {
 		return reply.With(http.StatusServiceUnavailable, err)
 	}
-	return reply.JSON(w, http.StatusOK, map[string]any{"events": shown, "total": len(held), "acts": acts[:min(len(acts), mostForReview)]})
+	return reply.JSON(w, http.StatusOK, map[string]any{
+		"events": firstHeld(waiting), "total": len(waiting), "rejected": firstHeld(rejected), "acts": acts[:min(len(acts), mostForReview)],
+	})
 }
 
 func (a *api) accept(w http.ResponseWriter, r *http.Request) error {
@@ -44,6 +52,17 @@ func (a *api) accept(w http.ResponseWriter, r *http.Request) error {
 		return reply.Errorf(http.StatusBadRequest, `give the "ids" of the events to accept`)
 	}
 	return a.act(w, r, func(s *server.Server) error { return s.AcceptEvents(in.IDs) })
+}
+
+func (a *api) reject(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ IDs []event.ID }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	if len(in.IDs) == 0 {
+		return reply.Errorf(http.StatusBadRequest, `give the "ids" of the events to reject`)
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.RejectEvents(in.IDs) })
 }
 
 func (a *api) dismiss(w http.ResponseWriter, r *http.Request) error {

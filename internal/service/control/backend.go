@@ -60,6 +60,8 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	rehearseCommand.handle(mux, h.rehearse)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)
+	rejectCommand.handle(mux, h.reject)
+	rejectedCommand.handle(mux, h.rejected)
 	heldActsCommand.handle(mux, h.heldActs)
 	dismissCommand.handle(mux, h.dismiss)
 	patientListCommand.handle(mux, h.importPatients)

@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/export/jsontext"
+	"lifeboat/internal/service/lacking"
 )
 
 const (
@@ -114,6 +115,7 @@ func (a gapAnswer) writeChart(i int, inCare bool) error {
 	b = strconv.AppendInt(append(b, `,"missing":`...), int64(chart.Missing), 10)
 	b = strconv.AppendInt(append(b, `,"unnamed":`...), int64(chart.Unnamed), 10)
 	b = strconv.AppendBool(append(b, `,"in_care":`...), inCare)
+	b = strconv.AppendBool(append(b, `,"care_unknown":`...), a.care != nil && !inCare && lacking.WhereaboutsInDoubt(a.list, i))
 	_, _ = a.out.Write(append(b, `,"entries":[`...))
 	separator := ""
 	for hole := range holes {

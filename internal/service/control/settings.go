@@ -27,10 +27,18 @@ func (h handlers) setting(ctx context.Context, name string) (string, error) {
 	return query(ctx, h.backend, func(s *server.Server) string { return s.Roster().Setting(name) })
 }
 
-// SetZone gives the site a time zone, by its name in the IANA database.
-func (c *Client) SetZone(ctx context.Context, name string) error {
+// CheckZone refuses a name that is not one of the IANA database's.
+func CheckZone(name string) error {
 	if name == "" || zones.Name(name) != name {
-		return fmt.Errorf("%q is not a time zone; use a name such as Africa/Nairobi, or UTC", name)
+		return fmt.Errorf("%.80q is not a time zone; use a name such as Africa/Nairobi, or UTC", name)
+	}
+	return nil
+}
+
+// SetZone gives the site a time zone.
+func (c *Client) SetZone(ctx context.Context, name string) error {
+	if err := CheckZone(name); err != nil {
+		return err
 	}
 	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingZone, Value: name})
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/serverhost"
 )
 
@@ -24,6 +25,7 @@ const (
 // Status is where a server stands, and what part it plays.
 type Status struct {
 	server.Status
+	Zone       string                `json:"zone,omitempty"` // the site's time zone, once it has one
 	Role       serverhost.Role       `json:"role"`
 	Servers    []KnownServer         `json:"servers"`
 	Standbys   []server.Standby      `json:"standbys"`
@@ -60,7 +62,7 @@ func (h handlers) status(ctx context.Context, _ struct{}) (Status, error) {
 // StatusOf is the status of a server in this process, which may be a spare.
 func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 	status, err := query(ctx, backend, func(s *server.Server) Status {
-		return Status{Status: s.Status(), Servers: knownServers(s), Standbys: s.Standbys()}
+		return Status{Status: s.Status(), Zone: s.Roster().Setting(roster.SettingZone), Servers: knownServers(s), Standbys: s.Standbys()}
 	})
 	status.Role = backend.Role()
 	status.Rehearsals = rehearsalsOf(backend)

@@ -2,6 +2,7 @@ package lacking
 
 import (
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 // WriteCharts gives the charts as a spreadsheet. A last row counts the entries whose charts are not known, so that the
 // file never looks complete when it is not.
 func (l List) WriteCharts(w io.Writer) error {
-	columns := []string{"key", "type", "in_care", "name", "ward", "bed", "missing", "latest_kind", "latest_author", "latest_time"}
+	columns := []string{"key", "type", "in_care", "name", "ward", "bed", "missing", "latest_kind", "latest_author", "latest_time", "place_unsure"}
 	var rows [][]string
 	for _, c := range l.Charts {
 		latest := make([]string, 3)
@@ -19,13 +20,13 @@ func (l List) WriteCharts(w io.Writer) error {
 			latest = []string{hole.Kind, hole.Author, timeText(hole.Time)}
 		}
 		row := []string{c.Key, c.Type, c.inCareText(), c.Name, c.Ward, c.Bed, strconv.Itoa(c.Missing)}
-		rows = append(rows, append(row, latest...))
+		rows = append(rows, slices.Concat(row, latest, []string{strconv.FormatBool(c.PlaceUnsure)}))
 	}
 	if l.Uncounted > 0 {
-		rows = append(rows, []string{"", "any chart may lack these", "", "", "", "", strconv.Itoa(l.Uncounted), "", "", ""})
+		rows = append(rows, []string{"", "any chart may lack these", "", "", "", "", strconv.Itoa(l.Uncounted), "", "", "", ""})
 	}
 	if l.Unproved > 0 {
-		rows = append(rows, []string{"", "counted above on a revoked server's word; any chart may lack these", "", "", "", "", strconv.Itoa(l.Unproved), "", "", ""})
+		rows = append(rows, []string{"", "counted above on a revoked server's word; any chart may lack these", "", "", "", "", strconv.Itoa(l.Unproved), "", "", "", ""})
 	}
 	return export.WriteTable(w, columns, rows)
 }

@@ -37,11 +37,15 @@ type Chart struct {
 	event.Entity
 	Missing int  `json:"missing"`
 	InCare  bool `json:"in_care"`
-	// CareUnknown is set if so little of a patient's chart is here that nothing says whether they are in care.
-	CareUnknown bool   `json:"care_unknown"`
+	// CareUnknown is set if the records that are here do not have the patient in care, but a missing one could.
+	CareUnknown bool `json:"care_unknown"`
+	// PlaceUnsure is set if they do have the patient in care, but a missing one could move or discharge them.
+	PlaceUnsure bool   `json:"place_unsure"`
 	Name        string `json:"name"`
 	clinic.Place
 	Latest *report.Hole `json:"latest,omitempty"` // the newest of what it lacks that an index names
+
+	whereaboutsInDoubt bool
 }
 
 // A Phone is one to go and find.
@@ -69,12 +73,18 @@ func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List,
 	return list, err
 }
 
+// WhereaboutsInDoubt reports whether one of a list's charts is a patient's, and may lack a record that admits, moves or discharges them.
+func WhereaboutsInDoubt(gaps *report.GapList, i int) bool {
+	chart, _ := gaps.Chart(i)
+	return record.TypeOf(chart.Entity) == record.PatientType && gaps.MayLack(i, clinic.Whereabouts.Kinds)
+}
+
 func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read event.ChartReader) ([]Chart, error) {
 	charts := make([]Chart, gaps.Charts())
 	var patients []*Chart
 	for i := range charts {
 		lacks, holes := gaps.Chart(i)
-		charts[i] = Chart{Entity: lacks.Entity, Missing: lacks.Missing}
+		charts[i] = Chart{Entity: lacks.Entity, Missing: lacks.Missing, whereaboutsInDoubt: WhereaboutsInDoubt(gaps, i)}
 		for hole := range holes {
 			charts[i].Latest = &hole
 		}
@@ -95,6 +105,11 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 		return err
 	})
 	charts = byPatient(charts)
+	for i := range charts {
+		if c := &charts[i]; c.whereaboutsInDoubt {
+			c.CareUnknown, c.PlaceUnsure = !c.InCare, c.InCare
+		}
+	}
 	slices.SortStableFunc(charts, walkingOrder)
 	return charts, err
 }
@@ -116,6 +131,7 @@ func byPatient(charts []Chart) []Chart {
 		}
 		first := &joined[place]
 		first.Missing += c.Missing
+		first.whereaboutsInDoubt = first.whereaboutsInDoubt || c.whereaboutsInDoubt
 		if first.Latest == nil || c.Latest != nil && first.Latest.Position.Before(c.Latest.Position) {
 			first.Latest = c.Latest
 		}

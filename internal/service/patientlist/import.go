@@ -27,6 +27,9 @@ const (
 // ErrRebuilding refuses an import while nobody can say which wristbands are in use.
 var ErrRebuilding = errors.New("the server is still rebuilding, so it cannot tell who is registered already; try again when it has finished")
 
+// ErrClosed refuses an import whose patients no phone would keep, and no archive would have.
+var ErrClosed = errors.New("the mission is closed, so it takes no more patients; to open it again, enrol a phone")
+
 // An Unreadable is a list of which nothing can be used.
 type Unreadable struct{ error }
 
@@ -51,6 +54,13 @@ type Result struct {
 // Import registers the patients of a list who are new to the site. A record's id comes from its contents alone, so
 // a row is one event however often it is brought in, even by servers that know nothing of each other.
 func Import(ctx context.Context, backend cases.Backend, request Request) (result Result, err error) {
+	var closed bool
+	if err := backend.Do(ctx, func(s *server.Server) { closed = s.Roster().Closed() }); err != nil {
+		return result, err
+	}
+	if closed {
+		return result, ErrClosed
+	}
 	view, err := lookAfterRebuild(ctx, backend, min(request.Patience, longestRebuildWait))
 	if err != nil {
 		return result, err

@@ -69,15 +69,33 @@ function alwaysOnSwitch() {
   return h("label", { class: "tick" }, box, h("span", {}, "Always on", hint));
 }
 
+const lookForMs = 15_000;
+const notFound =
+  "No server of this site has answered there. Check the address and its port, and that this phone is on the server's Wi-Fi. The app keeps trying.";
+
+/** Resolves to whether the phone has a server, as soon as it does or has looked for long enough. */
+async function serverAnswers() {
+  for (const end = Date.now() + lookForMs; Date.now() < end;) {
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    if ((await call("status")).online) return true;
+  }
+  return false;
+}
+
 /** @returns {Screen} */
 function addressScreen() {
   const input = h("input", { required: true, inputmode: "url", autocapitalize: "none" });
   const outcome = h("p", { role: "status" });
-  const look = () =>
-    call("lookAt", input.value).then(
-      () => fill(outcome, "Looking there. The “No server” line goes once it answers."),
-      (error) => fill(outcome, reason(error)),
-    );
+  let attempts = 0;
+  function look() {
+    const attempt = ++attempts;
+    const say = (/** @type {string} */ text) => void (attempt === attempts && fill(outcome, text));
+    const fail = (/** @type {unknown} */ error) => say(reason(error));
+    return call("lookAt", input.value).then(() => {
+      say("Looking there…");
+      serverAnswers().then((found) => say(found ? "Connected to the server." : notFound), fail);
+    }, fail);
+  }
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();

@@ -1,6 +1,7 @@
 // Closes the mission: the files that are handed over, the archive's check, and the phones' erasing.
 import { fill, h } from "../../common/dom.js";
 import { call, upload } from "../api.js";
+import { serverFile } from "../files.js";
 import { card, download, field, form, kitInput, refresh, table } from "../ui.js";
 import { count, lastContact, moment, some } from "../words.js";
 
@@ -60,14 +61,8 @@ const saveCard = (status) =>
           h("a", { href: "#missing" }, "written off"),
           ".",
         )
-      : Object.entries(files).map(([format, [label, use]]) =>
-          h(
-            "p",
-            {},
-            h("a", { class: "button", download: true, href: `/api/v1/export?format=${format}` }, label),
-            " ",
-            use,
-          ),
+      : Object.entries(files).map(([format, [label = "", use]]) =>
+          h("p", {}, serverFile(label, `export?format=${format}`), " ", use),
         ),
   );
 

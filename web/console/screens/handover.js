@@ -1,6 +1,7 @@
 // Exports, the site's certificate, and a check of the kit.
 import { fill, h } from "../../common/dom.js";
 import { call } from "../api.js";
+import { serverFile } from "../files.js";
 import { card, form, kitInput } from "../ui.js";
 
 /** @import { Screen, Status } from "../types.js" */
@@ -16,7 +17,7 @@ const formats = {
 function exportsCard(status) {
   const partial = status.state === "rebuilding" || status.state === "gaps";
   const links = Object.entries(formats).map(([format, label]) => [
-    h("a", { class: "button", download: true, href: `/api/v1/export?format=${format}&partial=${partial}` }, label),
+    serverFile(label, `export?format=${format}&partial=${partial}`),
     " ",
   ]);
   return card(

@@ -1,9 +1,10 @@
 // All that is missing: which patients, in which beds, and which phones to go and find.
 import { h } from "../../common/dom.js";
 import { call } from "../api.js";
+import { serverFile } from "../files.js";
 import { sparingly } from "../sparingly.js";
 import { card, careful, table } from "../ui.js";
-import { count, moment, number } from "../words.js";
+import { count, moment, number, zoneNote } from "../words.js";
 import { promise } from "./gaps.js";
 import { receiveCard } from "./receive.js";
 
@@ -22,11 +23,21 @@ const latest = ({ latest: hole }) =>
   hole ? `${hole.kind.replaceAll("_", " ")} by ${hole.author}, ${moment(hole.time)}` : "Not known";
 
 /** @param {Lacking["charts"]} charts */
-export const inCareTable = (charts) =>
+export const inCareTable = (charts) => [
   table(
     ["Wristband", "Name", "Ward", "Bed", "Records missing", "The latest"],
-    charts.map((c) => [c.key, c.name || "Not known", c.ward, c.bed, number(c.missing), latest(c)]),
-  );
+    charts.map((c) => {
+      const place = [c.ward, c.bed].map((text) => (text && c.place_unsure ? `${text}?` : text));
+      return [c.key, c.name || "Not known", ...place, number(c.missing), latest(c)];
+    }),
+  ),
+  charts.some((c) => c.place_unsure) &&
+    h(
+      "p",
+      { class: "quiet" },
+      "A ? marks a guess: a missing record may place that patient elsewhere, or discharge them.",
+    ),
+];
 
 /** @param {Lacking["charts"]} charts */
 const othersTable = (charts) =>
@@ -57,8 +68,7 @@ export const phonesTable = (phones) =>
  * @param {string} label
  * @param {string} format
  */
-const save = (label, format) =>
-  h("a", { class: "button", download: true, href: `/api/v1/missing?format=${format}` }, label);
+const save = (label, format) => serverFile(label, `missing?format=${format}`);
 
 /** @param {number} unproved */
 export const unprovedWords = (unproved) =>
@@ -112,6 +122,7 @@ export function missingScreen() {
             `Nothing says whose ${number(list.uncounted)} of them are. Any chart may lack those, listed here or not.`,
           ),
         list.unproved > 0 && h("p", { class: "warn" }, unprovedWords(list.unproved)),
+        h("p", { class: "quiet" }, zoneNote()),
         h("p", {}, save("Save the charts", "charts"), " ", save("Save the phones", "phones")),
       ),
       inCare.length > 0 && card(`Patients in care: ${number(inCare.length)}`, inCareTable(inCare)),

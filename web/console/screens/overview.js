@@ -11,6 +11,7 @@ import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
 import { rehearsalCard } from "./rehearsal.js";
 import { newServerNotices } from "./servers.js";
+import { zoneCard } from "./zone.js";
 
 /** @import { Addresses, Exposure, Gaps, Screen, Status } from "../types.js" */
 
@@ -25,9 +26,11 @@ const mostToListAfterwards = 2_000_000;
  */
 export function overview(addresses) {
   const rebuild = rebuildCard();
+  const zone = zoneCard();
   const [gaps, exposure] = [sparingly("gaps?limit=10"), sparingly("exposure")];
   /** @param {Status} status */
   async function live(status) {
+    zone.show(status);
     if (status.closed) return closed(status);
     const rebuilding = status.state === "rebuilding";
     const lacking = status.missing > 0 || status.unheard.length > 0;
@@ -50,7 +53,7 @@ export function overview(addresses) {
       ),
     );
   }
-  return { live };
+  return { live, after: zone.element };
 }
 
 /**
@@ -162,6 +165,12 @@ function problems(status) {
   return all.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null));
 }
 
+/**
+ * Whether another server has led the site. If it died young, it left no checkpoint.
+ * @param {Status} status
+ */
+const hasPredecessor = ({ servers }) => (servers ?? []).some((server) => !server.this && Boolean(server.last_term));
+
 /** @param {Status} status */
 function standing(status) {
   const [title, text] = verdict(status);
@@ -182,7 +191,7 @@ function standing(status) {
       ),
     problems(status),
     h("p", { class: "quiet" }, `${count(status.events, "record")} held. ${count(online, "phone")} connected.`),
-    (status.checkpoint || status.state !== "whole" || status.missing > 0) &&
+    (status.checkpoint || hasPredecessor(status) || status.state !== "whole" || status.missing > 0) &&
       h("a", { class: "button", href: "#proof" }, "The rebuild's report"),
   );
 }

@@ -13,7 +13,7 @@ function state(phone) {
   if (phone.no_room && !phone.revoked) return h("span", { class: "bad" }, "Its storage is full: free some room on it");
   if (phone.retiring && !phone.written_off)
     return h("span", { class: "warn" }, phone.online ? "Retiring: handing over" : "Retiring: open the app on it");
-  if (phone.revoked) return h("span", { class: "bad" }, "Revoked");
+  if (phone.revoked) return [h("span", { class: "bad" }, "Revoked"), " ", h("a", { href: "#review" }, "What it wrote")];
   if (phone.online && phone.written_off) return h("span", { class: "warn" }, "Connected, but written off: undo that");
   if (phone.online) return h("span", { class: "good" }, "Connected");
   if (phone.written_off) return h("span", { class: "quiet" }, "Written off");

@@ -1,6 +1,6 @@
 // The rebuild's report: one page to print, which says whether this is the same history, and what it lacks.
 import { h } from "../../common/dom.js";
-import { count, moment, number, some } from "../words.js";
+import { count, moment, number, some, today, zoneNote } from "../words.js";
 import { checkpointVerdict } from "./checkpoint.js";
 import { inCareTable, missingList, phonesTable, unprovedWords } from "./missing.js";
 import { verdict } from "./overview.js";
@@ -17,7 +17,7 @@ function proof({ checkpoint, events }) {
     return h(
       "p",
       {},
-      "No phone has brought a checkpoint from before this server started, so there is nothing to compare.",
+      "No phone has brought a checkpoint from before this server started, so there is nothing to compare. A server that dies in its first minutes leaves none.",
     );
   }
   const [tone, text] = checkpointVerdict(checkpoint);
@@ -60,7 +60,8 @@ function missing({ standing, charts, uncounted, unproved }) {
   const unfinished = standing.state === "rebuilding" && "The rebuild is not over, so this may change. ";
   if (standing.missing === 0) return h("p", {}, unfinished, "Nothing is known to be missing.");
   const inCare = charts.filter((chart) => chart.in_care);
-  const unknown = charts.filter((chart) => chart.care_unknown).length;
+  const unsure = charts.filter((chart) => chart.care_unknown).map((chart) => chart.key);
+  const unknown = unsure.length;
   const exact = uncounted === 0 && unproved === 0;
   const atLeast = inCare.length > 0 ? `not known; at least ${number(inCare.length)}` : "not known";
   return [
@@ -71,7 +72,8 @@ function missing({ standing, charts, uncounted, unproved }) {
       count(standing.missing, "record"),
       charts.length > 0 && `, in ${uncounted > 0 ? "at least " : ""}${count(charts.length, "chart")}`,
       `. Patients in care who lack records: ${exact && unknown === 0 ? number(inCare.length) : atLeast}. `,
-      unknown > 0 && `Of ${count(unknown, "patient")}, too little is back to tell whether they are in care. `,
+      unknown > 0 &&
+        `Of ${count(unknown, "patient")}, too little is back to tell whether they are in care: ${some(unsure)}. `,
       uncounted > 0 && `Nothing says whose ${number(uncounted)} of the records are, so any chart may lack those. `,
       unproved > 0 && unprovedWords(unproved),
     ),
@@ -86,13 +88,21 @@ function missing({ standing, charts, uncounted, unproved }) {
  */
 function unheard({ standing, phones }, status) {
   if (status.phones.length === 0) return h("p", {}, "Not known: no phone has brought the list of phones yet.");
-  const n = standing.unheard.length;
+  const awaited = standing.unheard.length;
+  // Writing a phone off or revoking it ends the wait for it. It has still not been heard.
+  const givenUp = status.phones
+    .filter((p) => !p.heard && !p.retired && (p.written_off || p.revoked))
+    .map((p) => p.name);
   return [
-    h(
-      "p",
-      {},
-      n > 0 ? `Other records, of any time, may be on ${count(n, "phone")} not heard from yet.` : "No phone is unheard.",
-    ),
+    awaited > 0 && h("p", {}, `Other records, of any time, may be on ${count(awaited, "phone")} not heard from yet.`),
+    givenUp.length > 0 &&
+      h(
+        "p",
+        {},
+        `Other records may be on ${count(givenUp.length, "phone")} written off or revoked, and not heard from: ${some(givenUp)}.`,
+      ),
+    awaited + givenUp.length === 0 && h("p", {}, "No phone is unheard."),
+    phones.length > 0 && h("p", {}, "These phones are not connected now, and are worth finding:"),
     phones.length > 0 && phonesTable(phones.slice(0, mostPhones)),
     rest(phones.length, mostPhones, "phone"),
     standing.except.length > 0 && h("p", { class: "warn" }, `Except: ${standing.except.join("; ")}.`),
@@ -112,12 +122,8 @@ export function proofScreen() {
         "section",
         { class: "card proof" },
         h("h1", {}, `The rebuild of ${status.site}`),
-        h(
-          "p",
-          {},
-          `${new Date().toLocaleString("en-GB", { dateStyle: "long", timeStyle: "short" })}: `,
-          h("strong", {}, verdict(status)[0]),
-        ),
+        h("p", {}, `${today()}: `, h("strong", {}, verdict(status)[0])),
+        h("p", { class: "quiet" }, zoneNote()),
         h("h2", {}, "Is it the same history?"),
         proof(status),
         h("h2", {}, "What is missing"),

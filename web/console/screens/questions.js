@@ -77,6 +77,16 @@ function found({ records, too_long, next, zone, standing_text }) {
   ];
 }
 
+/**
+ * Shows the records that answer a question.
+ * @param {URLSearchParams} question
+ * @param {HTMLElement} place
+ */
+export async function showRecords(question, place) {
+  fill(place);
+  fill(place, found(await gather(question, place)));
+}
+
 export function questionCard() {
   const inputs = {
     drug: h("input"),
@@ -86,11 +96,8 @@ export function questionCard() {
     to: h("input", { type: "datetime-local" }),
   };
   const answer = h("div");
-  async function ask() {
-    fill(answer);
-    const question = new URLSearchParams(Object.entries(inputs).map(([name, input]) => [name, input.value.trim()]));
-    fill(answer, found(await gather(question, answer)));
-  }
+  const ask = () =>
+    showRecords(new URLSearchParams(Object.entries(inputs).map(([name, input]) => [name, input.value.trim()])), answer);
   const fields = [
     [field("Drug", inputs.drug), field("Carer or phone", inputs.carer), field("Donation number", inputs.donation)],
     [field("From", inputs.from), field("Until", inputs.to)],

@@ -2,6 +2,7 @@
 import { fill, h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { patiently, siteTime } from "../across.js";
+import { serverFile } from "../files.js";
 import { card, field, form, table } from "../ui.js";
 import { day } from "../words.js";
 
@@ -129,11 +130,7 @@ const page = (report) => [
       { class: "screen-only" },
       h("button", { class: "primary", onclick: () => print() }, "Print"),
       " ",
-      h(
-        "a",
-        { class: "button", download: true, href: `/api/v1/report?day=${report.day}&format=csv&partial` },
-        "Save as CSV",
-      ),
+      serverFile("Save as CSV", `report?day=${report.day}&format=csv&partial`),
     ),
     countTable(report),
   ),

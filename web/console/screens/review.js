@@ -2,10 +2,13 @@
 import { fill, h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { headings } from "../headings.js";
-import { card, careful, form, table } from "../ui.js";
+import { card, careful, table } from "../ui.js";
 import { count, moment, number } from "../words.js";
+import { theftCard } from "./theft.js";
 
-/** @import { Held, HeldAct, Screen } from "../types.js" */
+/** @import { Held, HeldAct, Screen, Status } from "../types.js" */
+
+/** @typedef {{events: Held[], total: number, rejected?: Held[], acts: HeldAct[]}} Reviews */
 
 /** @param {unknown} value */
 const text = (value) => (typeof value === "string" ? value : JSON.stringify(value));
@@ -19,8 +22,7 @@ function content({ body }) {
 }
 
 /** @param {Held} held */
-const row = (held) => [
-  h("input", { type: "checkbox", value: held.id, "aria-label": `Accept ${held.kind} of ${held.key}` }),
+const cells = (held) => [
   held.author,
   moment(held.time),
   [held, ...(held.also ?? [])].map((entity) => entity.key).join(", "),
@@ -46,57 +48,105 @@ const actsCard = (acts) =>
     table(["Act", "Meanwhile", ""], acts.map(actRow)),
   );
 
-/** @returns {Screen} */
-export function reviewScreen() {
-  // The list is drawn again only when its length changes, so that ticks stay where they are.
-  const list = h("div");
-  const outcome = h("p", { class: "good", role: "status" });
-  const heldActs = h("div");
-  let drawnFor = "";
-  const boxes = () => [...list.querySelectorAll("input")];
+/** What can be done with ticked records. */
+const verdicts = {
+  accept: {
+    label: "Accept the ticked records",
+    question: (/** @type {string} */ records) => `Put ${records} into the charts? This cannot be undone.`,
+    path: "acceptances",
+    done: "accepted",
+  },
+  reject: {
+    label: "Reject the ticked records",
+    question: (/** @type {string} */ records) =>
+      `Set ${records} aside as false? Nothing is deleted, and you can still accept them.`,
+    path: "rejections",
+    done: "rejected",
+  },
+};
 
-  async function accept() {
-    const ids = boxes()
-      .filter((box) => box.checked)
-      .map((box) => box.value);
+/** @typedef {typeof verdicts.accept} Verdict */
+
+/**
+ * Makes the drawing function of a table of records to tick. Ticks are kept by id, so they stay when the table changes.
+ * @param {Verdict[]} choices
+ * @param {HTMLElement} outcome Where to say what has been done.
+ */
+function tickList(choices, outcome) {
+  /** @type {Map<string, HTMLInputElement>} */
+  let boxes = new Map();
+
+  /** @param {Verdict} verdict */
+  async function decide({ question, path, done }) {
+    const ids = [...boxes].filter(([, box]) => box.checked).map(([id]) => id);
     if (ids.length === 0) throw new Error("Tick the records that someone who answers for them has checked.");
-    if (!confirm(`Put ${count(ids.length, "record")} into the charts? This cannot be undone.`)) return;
-    await call("POST", "acceptances", { ids });
-    fill(outcome, `${count(ids.length, "record")} accepted.`);
+    if (!confirm(question(count(ids.length, "record")))) return;
+    await call("POST", path, { ids });
+    fill(outcome, `${count(ids.length, "record")} ${done}.`);
   }
 
-  async function draw() {
-    const { events, total, acts } = /** @type {{events: Held[], total: number, acts: HeldAct[]}} */ (
-      await call("GET", "reviews")
-    );
-    fill(heldActs, acts.length > 0 && actsCard(acts));
-    if (total === 0) return fill(list, h("p", {}, "No record is waiting."));
-    const tickAll = () => boxes().forEach((box) => (box.checked = true));
-    fill(
-      list,
-      form(
-        "Accept the ticked records",
-        accept,
-        table(["", "Phone", "Its time", "Chart", "Kind", "What it says"], events.map(row)),
+  const problem = h("p", { class: "problem", role: "alert" });
+  const buttons = choices.map((verdict) => {
+    const onclick = () =>
+      decide(verdict).then(
+        () => fill(problem),
+        (/** @type {Error} */ error) => fill(problem, error.message),
+      );
+    return [" ", h("button", { onclick }, verdict.label)];
+  });
+  const tickAll = h("button", { onclick: () => boxes.forEach((box) => (box.checked = true)) }, "Tick all");
+
+  return (/** @type {Held[]} */ events, /** @type {number} */ total) => {
+    const boxOf = (/** @type {Held} */ held) =>
+      boxes.get(held.id) ?? h("input", { type: "checkbox", "aria-label": `Tick ${held.kind} of ${held.key}` });
+    boxes = new Map(events.map((held) => [held.id, boxOf(held)]));
+    const rows = events.map((held) => [boxes.get(held.id), ...cells(held)]);
+    return (
+      events.length > 0 && [
+        table(["", "Phone", "Its time", "Chart", "Kind", "What it says"], rows),
         total > events.length &&
           h(
             "p",
             {},
             `These are the first ${number(events.length)} of ${number(total)}. "lifeboat review list" gives all.`,
           ),
-        h("p", {}, h("button", { type: "button", onclick: tickAll }, "Tick all")),
-      ),
+        problem,
+        h("p", {}, tickAll, buttons),
+      ]
+    );
+  };
+}
+
+/** @returns {Screen} */
+export function reviewScreen() {
+  const [waiting, others] = [h("div"), h("div")];
+  const outcome = h("p", { class: "good", role: "status" });
+  const waitingList = tickList([verdicts.accept, verdicts.reject], outcome);
+  const rejectedList = tickList([{ ...verdicts.accept, label: "Accept them after all" }], outcome);
+  const theft = theftCard();
+  let drawnFor = "";
+
+  /** @param {Status} status */
+  async function draw(status) {
+    const { events, total, rejected = [], acts } = /** @type {Reviews} */ (await call("GET", "reviews"));
+    const rejectedTable = rejectedList(rejected, status.rejected);
+    fill(waiting, waitingList(events, total) || h("p", {}, "No record is waiting."));
+    fill(
+      others,
+      acts.length > 0 && actsCard(acts),
+      rejectedTable && card("Rejected", h("p", {}, "These are kept, and stay out of the charts."), rejectedTable),
     );
   }
 
   const advice =
-    "These came from a revoked phone or server, so a thief may have written them. Any that you leave stay here, and out of the charts.";
+    "These came from a revoked phone or server, so a thief may have written them. They stay out of the charts unless you accept them.";
   return {
-    before: h("div", {}, card(headings.review, h("p", {}, advice), outcome, list), heldActs),
-    async live({ for_review: records, held_acts: acts }) {
-      const waiting = `${records} ${acts}`;
-      if (waiting !== drawnFor) await draw();
-      drawnFor = waiting;
+    before: h("div", {}, card(headings.review, h("p", {}, advice), outcome, waiting), others, theft.element),
+    async live(status) {
+      theft.show(status);
+      const counts = `${status.for_review} ${status.rejected} ${status.held_acts}`;
+      if (counts !== drawnFor) await draw(status);
+      drawnFor = counts;
       return h("div");
     },
   };

@@ -28,7 +28,8 @@ export const newServerNotices = (status) =>
  * @param {Status} status
  */
 function state(server, status) {
-  if (server.revoked) return h("span", { class: "bad" }, "Revoked");
+  if (server.revoked)
+    return [h("span", { class: "bad" }, "Revoked"), " ", h("a", { href: "#review" }, "What it wrote")];
   if (server.this) return h("span", { class: "good" }, "This server");
   if (server.copying) return "Copying every record now";
   const standby = status.standbys.find(({ key, state }) => key === server.key && state !== "used");
