@@ -28,8 +28,9 @@ type row struct {
 		Acknowledged bool
 	}
 	ToSort []struct{ Records []event.ID } `json:"to_sort"`
-	// OpenAlerts takes the place of Alerts on the app's board.
+	// OpenAlerts and Hazards take the place of Alerts on the app's board.
 	OpenAlerts int `json:"open_alerts"`
+	Hazards    []string
 }
 
 // A chart is a patient's screen, or the API's answer for them.

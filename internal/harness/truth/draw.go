@@ -28,7 +28,7 @@ func Draw(seed uint64) Story {
 	d.delay()
 	if d.chance(0.3) {
 		d.Slips = true
-		pick(d.Rand, d.mistypedBand, d.wrongPatient, d.wrongDischarge, d.wrongMerge, d.sharedBand)()
+		pick(d.Rand, d.mistypedBand, d.wrongPatient, d.wrongDischarge, d.wrongMerge, d.sharedBand, d.sharedUnit)()
 	}
 	slices.SortStableFunc(d.Acts, func(a, b Act) int { return cmp.Compare(a.Typed, b.Typed) })
 	return d.Story
@@ -99,7 +99,9 @@ func (d *drawing) stay(here Act) (discharge Act) {
 		return here.Done < lastCare
 	}
 	for left := 1 + d.IntN(5); advance() && left > 0; left-- {
-		switch verb := pick(d.Rand, Triage, Triage, Move, Move, Order, Order, Order, Allergy, Vitals); verb {
+		switch verb := pick(d.Rand, Triage, Triage, Move, Move, Order, Order, Order, Allergy, Vitals, Transfuse); verb {
+		case Transfuse:
+			d.transfusion(here)
 		case Order:
 			order := here.doing(Order, drugNames[unordered[len(orders)]])
 			order.Shape = pick(d.Rand, Once, Scheduled, Scheduled, AsNeeded, Infusion)

@@ -10,6 +10,7 @@ type facts struct {
 	band      string // the one that they wore last
 	bands     []string
 	allergies []string
+	hazards   []string // of blood
 	stays     []stayFacts
 	// The rest are of the last stay.
 	ward, bed, triage string
@@ -41,7 +42,7 @@ func factsOf(recorded []Act) (patients []facts) {
 		if a.Mistake && !corrected {
 			return nil
 		}
-		if !a.Mistake && a.Verb != Correct {
+		if !a.Mistake && a.Verb != Correct && a.Person != 0 {
 			byPerson[a.Person-1] = append(byPerson[a.Person-1], a)
 		}
 	}
@@ -53,6 +54,11 @@ func factsOf(recorded []Act) (patients []facts) {
 		f, whole := personFacts(acts)
 		if !whole {
 			return nil
+		}
+		for _, a := range acts {
+			if a.Verb == Transfuse {
+				f.hazards = append(f.hazards, hazardsOf(a, recorded)...)
+			}
 		}
 		patients = append(patients, f)
 	}

@@ -22,6 +22,8 @@ type fields = map[string]any
 
 func patient(band string) event.Entity { return event.Entity{Type: "patient", Key: band} }
 
+func unit(label string) event.Entity { return event.Entity{Type: "blood_unit", Key: label} }
+
 // people are the details of a story's first and second patient.
 var people = []struct{ name, sex, age string }{{"Patient One", "female", "34"}, {"Casualty Two", "male", "61"}}
 
@@ -32,6 +34,7 @@ func (p *playing) filledIn(a Act) write {
 	case Register:
 		who := people[a.Person-1]
 		w.Body = fields{"admit": true, "name": who.name, "sex": who.sex, "age": who.age, "ward": a.Ward, "bed": a.Bed, "report_items": []string{"8"}}
+		w.Body["blood_group"] = patientsGroup
 	case Triage:
 		w.Body = fields{"scheme": "START", "category": a.What}
 	case Move:
@@ -50,6 +53,14 @@ func (p *playing) filledIn(a Act) write {
 		w.Kind, w.Body = "drug_order", fields{"drug": a.What, "stop": p.ids[a.Of]}
 	case Dose:
 		w.Kind, w.Body = "drug_dose", doseFields(a)
+	case Receive:
+		w.Entity, w.Body = unit(a.Unit), fields{"group": a.What, "product": "red_cells", "expires": a.Expires.Time().UnixMilli()}
+	case HandOver:
+		w.Entity, w.Body = unit(a.Unit), fields{"to": "the ward"}
+	case Discard:
+		w.Entity, w.Body = unit(a.Unit), fields{"reason": "contaminated"}
+	case Transfuse:
+		w.Also, w.Body = []event.Entity{unit(a.Unit)}, fields{"volume_ml": 250}
 	case Merge:
 		w.Also, w.Body = []event.Entity{patient(a.What)}, fields{"into": a.What}
 	case Correct:
@@ -99,7 +110,7 @@ func (g *game) record(p *playing, a Act) (done bool) {
 		return false
 	case a.By == Outside && a.Verb == Dose && !a.Loose:
 		w.Body["order"] = p.ids[a.Of]
-	case a.By != Outside && !g.fromScreen(p, a, &w):
+	case a.By != Outside && a.Band != "" && !g.fromScreen(p, a, &w):
 		return false
 	}
 	line := json.RawMessage(g.fault.apply("write", must(json.Marshal(w))))

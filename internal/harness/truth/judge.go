@@ -41,10 +41,11 @@ func (g *game) judgeScreens() {
 		boards[string(name)] = g.appBoard(name)
 		outage = outage || g.devices[name].cutOff
 	}
-	for _, ward := range wards {
-		if !outage {
+	if !outage {
+		for _, ward := range wards {
 			boards[ward] = g.apiBoard(ward)
 		}
+		g.judgeStock()
 	}
 	for _, p := range g.stories {
 		switch {
@@ -69,6 +70,7 @@ func (g *game) judgeStory(p *playing, boards map[string]board) {
 			continue
 		}
 		hearing{g, p, apiChart, "the server", f}.chart(whole, f)
+		hearing{g, p, apiChart, "the server", f}.hazards(whole.row)
 		for _, ward := range wards {
 			hearing{g, p, apiBoard, "ward " + ward, f}.board(ward, boards[ward], whole.row)
 		}
@@ -80,6 +82,7 @@ func (g *game) judgeStory(p *playing, boards map[string]board) {
 			if len(own[f.band]) > 0 {
 				c = g.open(name, f.band)
 				hearing{g, p, appChart, string(name), f}.chart(c, f)
+				hearing{g, p, appChart, string(name), f}.hazards(c.row)
 			}
 			h := hearing{g, p, appBoard, string(name), f}
 			h.board(name.ward(), own, c.row)
@@ -139,6 +142,7 @@ func (h hearing) presence(ward string, b board, charted row) {
 func (h hearing) board(ward string, b board, charted row) {
 	h.presence(ward, b, charted)
 	for _, r := range b[h.truth.band] {
+		h.hazards(r)
 		if r.OpenAlerts > 0 { // a press on the row shows them
 			r.Alerts = charted.Alerts
 		}

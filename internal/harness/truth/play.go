@@ -19,6 +19,7 @@ const (
 	appChart     = "app chart"
 	apiBoard     = "API board"
 	apiChart     = "API chart"
+	bloodList    = "list of blood"
 	dailyReport  = "daily report"
 	patientsFile = "patients export"
 	fhirFile     = "FHIR export"

@@ -45,7 +45,7 @@ func (d *drawing) mistypedBand() {
 // wrongPatient puts one record on a neighbour's chart. It is struck there, and typed again where it belongs.
 func (d *drawing) wrongPatient() {
 	other := d.neighbour()
-	if a := d.anyAct(Triage, Allergy, Move, Discharge); a != nil {
+	if a := d.anyAct(Triage, Allergy, Move, Discharge, Transfuse); a != nil {
 		wrong := *a
 		wrong.Band, wrong.Person, wrong.Stay = other.Band, other.Person, other.Stay
 		noticed := d.mistake(wrong)

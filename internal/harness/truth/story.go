@@ -53,6 +53,10 @@ const (
 	Dose      Verb = "dose"
 	Merge     Verb = "merge"
 	Correct   Verb = "correct"
+	Receive   Verb = "blood_receive"
+	HandOver  Verb = "blood_handover"
+	Discard   Verb = "blood_discard"
+	Transfuse Verb = "transfusion"
 )
 
 // A Shape says when an order's doses are wanted.
@@ -77,7 +81,7 @@ type Act struct {
 	By    Writer `json:"by"`
 	Band  string `json:"band"` // the wristband, as it was typed
 
-	// Person and Stay are the truth, which is never typed. Each counts from 1.
+	// Person and Stay are the truth, which is never typed. Each counts from 1. An act on a unit of blood alone has neither.
 	Person int `json:"person"`
 	Stay   int `json:"stay,omitempty"`
 	// Arrives marks the first act of a stay, which need not be a registration.
@@ -87,13 +91,15 @@ type Act struct {
 
 	// Of is the order of a dose or a stop, or the target of a correction.
 	Of int `json:"of,omitempty"`
-	// What is the triage category, the outcome, the allergen, the drug, or the wristband that a merge keeps.
+	// What is the triage category, the outcome, the allergen, the drug, a unit's group, or the wristband that a merge keeps.
 	What     string `json:"what,omitempty"`
 	Ward     string `json:"ward,omitempty"`
 	Bed      string `json:"bed,omitempty"`
 	Shape    Shape  `json:"shape,omitempty"`
 	EveryH   int    `json:"every_h,omitempty"`
 	Withheld bool   `json:"withheld,omitempty"`
+	Unit     string `json:"unit,omitempty"`
+	Expires  Turn   `json:"expires,omitempty"`
 	// Loose is a dose that names no order, and has its amount and route in other words.
 	Loose bool `json:"loose,omitempty"`
 }

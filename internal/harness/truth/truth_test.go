@@ -32,6 +32,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"an app with no server claims to lack nothing", appChart, `"complete":false`, `"complete":true`, "app chart: lacks nothing"},
 		{"the list drops allergies, and raises an alert", apiBoard, `"allergies":\[\{[^\]]*\]`, `"to_sort":[{}]`, "API board: allergies"},
 		{"a dose is due at the wrong time", apiChart, `"due_at":180`, `"due_at":179`, "API chart: when a dose is due: scheduled"},
+		{"a hazard is left off the app's board", appBoard, `"hazards"`, `"others"`, "app board: hazards of blood"},
+		{"a used unit stays in stock", bloodList, `"transfused"`, `"in_stock"`, "list of blood: a unit is in stock"},
 		{"the report misses discharges", dailyReport, `"code":"36"`, `"code":"37"`, "daily report: arrivals and outcomes"},
 		{"the export has the wrong outcome", patientsFile, `,home,`, `,left,`, "patients export: outcome"},
 		{"FHIR leaves orders active", fhirFile, `"status":"(stopped|completed)"`, `"status":"active"`, "FHIR export: an order is active"},
