@@ -9,16 +9,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/control"
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, its classes of drug, its report's items, or when a phone is absent",
-		newZoneCommand(), newDrugClassesCommand(), newReportItemsCommand(), newAbsentAfterCommand())
+	return group("setting", "Show or change the site's time zone, its drugs and their classes, its report's items, or when a phone is absent",
+		newZoneCommand(), newDrugsCommand(), newDrugClassesCommand(), newReportItemsCommand(), newAbsentAfterCommand())
 }
 
 func newZoneCommand() *cobra.Command {
@@ -40,9 +40,14 @@ func newZoneCommand() *cobra.Command {
 	return cmd
 }
 
+func newDrugsCommand() *cobra.Command {
+	return newTableCommand(roster.SettingDrugs, "the site's own drugs, with their other names and maximum doses", "drugs",
+		drugs.EmptySiteTable, (*control.Client).SetDrugs)
+}
+
 func newDrugClassesCommand() *cobra.Command {
 	return newTableCommand(roster.SettingDrugClasses, "the table by which an allergy warns of other drugs in its class", "classes",
-		clinic.DefaultDrugClasses, (*control.Client).SetDrugClasses)
+		drugs.DefaultClasses, (*control.Client).SetDrugClasses)
 }
 
 func newReportItemsCommand() *cobra.Command {

@@ -81,7 +81,7 @@ func TestAlerts(t *testing.T) {
 			s.Write(2, "P", "drug_order", `{"drug":"amoxicillin"}`)
 		}, []string{
 			"Arrived late: Allergy: penicillin by phone 1 at 02:01 on 1 Mar.",
-			"An open order matches an allergy. Have it reviewed: Allergy: penicillin by phone 1 at 02:01 on 1 Mar; Ordered: amoxicillin by phone 2 at 02:02 on 1 Mar.",
+			"An open order matches an allergy. Stop it, or record a decision: Allergy: penicillin by phone 1 at 02:01 on 1 Mar; Ordered: amoxicillin by phone 2 at 02:02 on 1 Mar.",
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

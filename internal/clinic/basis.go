@@ -27,9 +27,9 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 		return append(p.Of(record.KindRegister), places(k, p)...)
 	},
 	record.KindSplit:   divided,
-	record.KindOrder:   drugs,
-	record.KindAllergy: drugs,
-	record.KindDose:    drugs,
+	record.KindOrder:   drugRecords,
+	record.KindAllergy: drugRecords,
+	record.KindDose:    drugRecords,
 	record.KindAcknowledge: func(k record.Knowledge, p person) record.History {
 		return lateRecords(k, p.History).Of(record.KindDose)
 	},
@@ -40,8 +40,8 @@ func places(k record.Knowledge, p person) record.History {
 	return slices.Concat(w.rearrivals.arrivals(), k.Unreplaced(w.changes), w.doubtful)
 }
 
-func drugs(_ record.Knowledge, p person) record.History {
-	return slices.Concat(p.Of(record.KindDose), p.drugChart().open(), p.Of(record.KindAllergy))
+func drugRecords(_ record.Knowledge, p person) record.History {
+	return slices.Concat(p.Of(record.KindDose), p.drugList().OpenOrders(), p.Of(record.KindAllergy))
 }
 
 // divided gives all of a chart, since a split doubts whatever it had not seen. What would do most harm in doubt comes last.

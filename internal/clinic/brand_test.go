@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
 )
 
 func TestADoseUnderABrandNameIsItsDrugsLastDose(t *testing.T) {
@@ -33,9 +34,10 @@ func TestABrandNameDrawsItsDrugsWarnings(t *testing.T) {
 	s.Write(1, "P", "drug_dose", `{"drug":"paracetamol"}`)
 	mentions(t, "a second dose", []string{warnings(t, s, "drug_dose", `{"drug":"Panadol Extra"}`)}, "Paracetamol was given")
 	mentions(t, "an allergy", []string{warnings(t, s, "drug_order", `{"drug":"Rocephin 1 g"}`)}, "cephalosporins")
-	equal(t, "found", []bool{clinic.NamesDrug("Panadol", "paracetamol"), clinic.NamesDrug("paracetamol", "Panadol"), clinic.NamesDrug("Brufen", "Panadol")},
+	table, _ := drugs.ParseTable("", "")
+	equal(t, "found", []bool{table.Finds("Panadol", "paracetamol"), table.Finds("paracetamol", "Panadol"), table.Finds("Brufen", "Panadol")},
 		[]bool{true, true, false})
-	equal(t, "found in a mixture", clinic.NamesDrug("Panadol Extra", "paracetamol"), true)
+	equal(t, "found in a mixture", table.Finds("Panadol Extra", "paracetamol"), true)
 
 	s = clinictest.New()
 	s.Write(1, "P", "drug_dose", `{"drug":"Panadol Extra"}`)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 )
@@ -127,7 +128,7 @@ func (s Site) suggestsLife(r *record.Record) bool {
 	case record.KindOrder:
 		return r.Field("stop") == ""
 	case record.KindDose:
-		return Given(r)
+		return drugs.Given(r)
 	}
 	return r.Kind == record.KindTransfusion || r.Kind == record.KindSurgery && r.Field("addendum_to") == ""
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -15,10 +16,10 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindRegister:    describeRegister,
 	record.KindSplit:       describeSplit,
 	record.KindVitals:      describeVitals,
-	record.KindOrder:       describeOrder,
-	record.KindDose:        describeDose,
+	record.KindOrder:       drugs.DescribeOrder,
+	record.KindDose:        drugs.DescribeDose,
 	record.KindSurgery:     describeSurgery,
-	record.KindAllergy:     describeAllergy,
+	record.KindAllergy:     drugs.DescribeAllergy,
 	record.KindTransfusion: blood.Describe,
 	record.KindTriage: func(r *record.Record) string {
 		return words.Joined(" ", "Triage", category(r), words.Bracketed(r.Field("scheme")))
@@ -34,6 +35,7 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindBloodDiscard:  blood.Describe,
 	record.KindCorrection:    func(r *record.Record) string { return words.Joined(": ", "Correction", r.Field("reason")) },
 	record.KindAcknowledge:   describeAcknowledgement,
+	record.KindFiling:        func(*record.Record) string { return "Filed from To sort" },
 	record.KindMerge: func(r *record.Record) string {
 		from, into := r.Merged()
 		return words.Joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
@@ -55,7 +57,7 @@ func describe(r *record.Record) string {
 		return words.Joined(". ", describeOther(r), r.Field("note"))
 	}
 	doubts := doubtsOf(r)
-	if givenAhead(r) {
+	if drugs.GivenAhead(r) {
 		doubts = append(doubts, "it is dated after it was written, so it counts from its writing")
 	}
 	return words.Joined(". ", describe(r), ticksInWords(r), unread(r), words.Labelled("Check:", words.Joined("; ", doubts...)), r.Field("note"))
@@ -63,52 +65,6 @@ func describe(r *record.Record) string {
 
 func describeRegister(r *record.Record) string {
 	return words.Joined(": ", "Registered", particulars(r))
-}
-
-func describeAllergy(r *record.Record) string {
-	a := AllergyOf(r)
-	title := "Allergy:"
-	if allergyWithdrawn(r) {
-		title = "Not a current allergy:"
-	}
-	return words.Joined(" ", title, a.Substance, words.Bracketed(words.Joined(", ", a.Reaction, a.Severity, allergyStanding(r))))
-}
-
-func describeOrder(r *record.Record) string {
-	if r.Field("stop") != "" {
-		return words.Joined(": ", "Order stopped", words.Joined(", ", DrugOf(r), r.Field("reason")))
-	}
-	every := ""
-	if hours, _ := interval(r.Get("every_h")); hours > 0 {
-		every = "every " + r.Field("every_h") + " h"
-	}
-	from := ""
-	if first := firstDue(r); first != r.At() {
-		from = "from " + record.InZone(first, r.Zone).Format(record.ZonedLayout)
-	}
-	line := words.Joined(": ", "Ordered", words.Joined(" ", DoseInWords(r), every, from, words.Bracketed(orderStanding(r))))
-	return words.Joined(". ", line, words.Labelled("Not understood: timing", fhirSchedule(r)))
-}
-
-// orderStanding gives what an order from another system says of itself, unless that is simply to give the drug.
-func orderStanding(r *record.Record) string {
-	if r.Field("doNotPerform") == "true" {
-		return "not to be given"
-	}
-	if status := r.Field("status"); status != "active" {
-		return words.Joined(", ", status, IntentOf(r))
-	}
-	return IntentOf(r)
-}
-
-func describeDose(r *record.Record) string {
-	if r.EnteredInError() {
-		return words.Joined(": ", "Entered in error", DoseInWords(r))
-	}
-	if Given(r) {
-		return words.Joined(": ", "Given", words.Joined(" ", DoseInWords(r), words.Bracketed(unfinished(r))))
-	}
-	return words.Joined(": ", "Not given", words.Joined(" ", DoseInWords(r), words.Bracketed(r.Field("reason"))))
 }
 
 // unfinished gives what care from another system says of itself, unless that is simply that it was given.

@@ -25,6 +25,7 @@ var likelyRanges = map[string][]likelyRange{
 		{"temp", "temp", 20, 45},
 		{"gcs", "GCS", 3, 15},
 		{"pain", "pain", 0, 10},
+		{"weight", "the weight in kg", 0.3, 400},
 	},
 	record.KindTransfusion: {{"volume_ml", "the volume in ml", 0, 2000}},
 	record.KindOrder:       {{"every_h", "the interval in hours", 0, 720}},

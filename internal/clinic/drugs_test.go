@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/model/event"
 )
 
@@ -63,7 +64,7 @@ func TestASiteHasItsOwnClasses(t *testing.T) {
 	own.DrugClasses = "\ufeff# ours\r\nantimalarials: quinine; chloroquine\r\n"
 	equal(t, "warning", warningsAt(t, own, s, "drug_dose", `{"drug":"chloroquine"}`),
 		"Allergic to quinine (rash). Chloroquine is in the same class: antimalarials.")
-	_, err := clinic.ParseDrugClasses("opioids: morphine\nquinine, chloroquine")
+	_, err := drugs.ParseTable("", "opioids: morphine\nquinine, chloroquine")
 	equal(t, "a bad table names its line", strings.HasPrefix(fmt.Sprint(err), "line 2"), true)
 }
 
@@ -111,7 +112,7 @@ func TestADoseThatNamesNoOrderCountsAgainstTheOneThatFits(t *testing.T) {
 	}{
 		"a course":        {`{"drug":"morphine","every_h":4}`, `{"drug":"Morphine sulfate"}`, true, true, 4 * time.Hour},
 		"one dose":        {`{"drug":"ketamine","dose":"20 mg"}`, `{"drug":"ketamine","dose":"20mg"}`, true, false, 0},
-		"a part of it":    {`{"drug":"ketamine","dose":"20 mg"}`, `{"drug":"ketamine","dose":"5 mg"}`, true, true, -time.Minute},
+		"a part of it":    {`{"drug":"ketamine","dose":"20 mg"}`, `{"drug":"ketamine","dose":"5 mg"}`, true, true, 0},
 		"another route":   {`{"drug":"ketamine","route":"IV"}`, `{"drug":"ketamine","route":"IM"}`, true, true, -time.Minute},
 		"another salt":    {`{"drug":"potassium chloride"}`, `{"drug":"sodium chloride"}`, false, true, -time.Minute},
 		"an earlier dose": {`{"drug":"ketamine"}`, `{"drug":"ketamine","at":"2026-03-01T01:30:00Z"}`, true, true, -time.Minute},
@@ -119,9 +120,9 @@ func TestADoseThatNamesNoOrderCountsAgainstTheOneThatFits(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "P", "drug_order", "%s", c.order)
-		var due []clinic.Due
+		var due []drugs.Due
 		if c.dueAfter != 0 {
-			due = []clinic.Due{{Drug: patient(t, s, "P").Orders[0].Drug, At: s.Now.Add(c.dueAfter).UnixMilli()}}
+			due = []drugs.Due{{Drug: patient(t, s, "P").Orders[0].Drug, At: s.Now.Add(c.dueAfter).UnixMilli()}}
 		}
 		s.Write(2, "P", "drug_dose", "%s", c.dose)
 		p := patient(t, s, "P")

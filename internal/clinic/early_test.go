@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
@@ -17,7 +18,7 @@ func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
 	s.Now = s.Now.Add(8 * time.Hour)
 	s.Write(0, "P", "drug_order", `{"drug":"ketamine","every_h":8}`)
 	p := patient(t, s, "P")
-	p.KnownSince(p.Orders[1].LastDose)
+	p.Doubt(record.Doubt{Since: p.Orders[1].LastDose})
 	var due []string
 	for _, d := range p.Due {
 		due = append(due, d.Drug)
@@ -40,7 +41,7 @@ func TestEachLaterDoseMayHaveStrayedOnceOneHas(t *testing.T) {
 		s.Now = s.Now.Add(time.Hour)
 	}
 	p := patient(t, s, "P")
-	if p.KnownSince(s.Now.Add(-4 * time.Hour).UnixMilli()); len(p.Due) > 0 {
+	if p.Doubt(record.Doubt{Since: s.Now.Add(-4 * time.Hour).UnixMilli()}); len(p.Due) > 0 {
 		t.Errorf("%v is due", p.Due)
 	}
 }
@@ -59,7 +60,7 @@ func TestADoseThatNamesNoOrderIsNotLeftToAnOldOrderWhoseOwnDoseIsMissing(t *test
 		}
 		p := patient(t, s, "P")
 		p.Timeline = nil // as the API has it
-		p.KnownSince(s.Now.Add(-4 * time.Hour).UnixMilli())
+		p.Doubt(record.Doubt{Since: s.Now.Add(-4 * time.Hour).UnixMilli()})
 		if len(p.Due) != due || p.Orders[1].DosesUnknown == named {
 			t.Errorf("with the old order named %v, %v is due, of %+v", named, p.Due, p.Orders)
 		}

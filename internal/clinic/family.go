@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -31,8 +32,8 @@ type family struct {
 	unsorted map[*person][]doubt
 	cutShort bool // not every doubt was looked for
 
-	writtenOff event.Spans
-	lastLoss   event.Position
+	site      record.Site
+	drugTable *drugs.Table
 }
 
 // person reads one patient's chart.
@@ -60,11 +61,15 @@ func (s Site) readFamily(key string) (*family, error) {
 			}
 		}
 	}
-	f := &family{chains: read.Entities(), read: read, all: read.Together(), byBand: map[string]*person{}, writtenOff: s.WrittenOff}
+	f := &family{chains: read.Entities(), read: read, all: read.Together(), byBand: map[string]*person{}, site: record.Site(s)}
 	for _, merge := range f.all.Of(record.KindMerge) {
 		f.links.Add(merge)
 	}
-	f.lastLoss = s.lastLoss(f)
+	table, err := drugs.ParseTable(s.Drugs, s.DrugClasses)
+	if err != nil {
+		return nil, err
+	}
+	f.drugTable = table
 	f.all.Refile()
 	f.returnStops()
 	f.gather(read)

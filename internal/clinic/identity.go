@@ -65,7 +65,7 @@ func particulars(r *record.Record) string {
 	id := identityIn(r)
 	return words.Joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, words.Labelled("age", id.Age), words.Labelled("born", id.Born),
 		words.Labelled("group", id.BloodGroup), words.Labelled("ward", r.Field("ward")), id.Complaint, fhirDeath(r),
-		words.Labelled("allergies:", r.Field(allergyFields...)), words.Labelled("removed:", words.Spaced(words.Joined(", ", r.Cleared()...))))
+		words.Labelled("allergies:", r.Field([]string{"allergies", "allergy"}...)), words.Labelled("removed:", words.Spaced(words.Joined(", ", r.Cleared()...))))
 }
 
 // A Naming is what the registrations of one wristband call a patient, whichever others it is merged with.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -155,8 +156,8 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 }
 
 // openOrders has those that lapsed too, since another chain or a correction may open them.
-func openOrders(p *Patient) []Order {
-	return slices.DeleteFunc(slices.Clone(p.Orders), func(o Order) bool { return !o.Open() && !o.Lapsed })
+func openOrders(p *Patient) []drugs.Order {
+	return slices.DeleteFunc(slices.Clone(p.Orders), func(o drugs.Order) bool { return !o.Open() && !o.Lapsed })
 }
 
 func finishedDrugs(p *Patient) map[event.ID]bool {
@@ -174,7 +175,7 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 		drug  string
 		given bool
 	}
-	last := map[course]Dose{}
+	last := map[course]drugs.Dose{}
 	for _, d := range p.Doses {
 		finished[d.ID] = true
 		c := course{order: d.Order, drug: d.Drug, given: d.Given}

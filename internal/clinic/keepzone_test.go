@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/model/event"
 )
 
@@ -44,7 +45,7 @@ func TestAnotherWardsPhoneHasTheLastDoseThoughOneHasADateAlone(t *testing.T) {
 	}
 	inEachZone(t, 0, dose, func(zone string, held, whole *clinic.Patient) {
 		last := func(p *clinic.Patient) int64 {
-			return slices.MaxFunc(p.Doses, func(a, b clinic.Dose) int { return cmp.Compare(a.At, b.At) }).At
+			return slices.MaxFunc(p.Doses, func(a, b drugs.Dose) int { return cmp.Compare(a.At, b.At) }).At
 		}
 		equal(t, zone, last(held), last(whole))
 	})

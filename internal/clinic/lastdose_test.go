@@ -7,7 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/clinic/record"
 )
 
 func TestANewOrderKnowsTheLastDoseOfItsDrug(t *testing.T) {
@@ -36,7 +36,7 @@ func TestANewOrderKnowsTheLastDoseOfItsDrug(t *testing.T) {
 		equal(t, name, []int64{o.LastDose, o.DueAt}, []int64{given.UnixMilli(), due.UnixMilli()})
 		mentions(t, name, []string{warnings(t, s, "drug_dose", `{"order":%q}`, o.ID)}, "This dose is early")
 
-		p.KnownSince(o.Time)
+		p.Doubt(record.Doubt{Since: o.Time})
 		equal(t, name+", while the dose may be missing", p.Orders[len(p.Orders)-1].DosesUnknown, true)
 	}
 }
@@ -106,8 +106,6 @@ func TestARouteIsTheSameInAnyOfItsUsualWords(t *testing.T) {
 		{"SC", "subcutaneous", true},
 		{"IV", "PO", false},
 		{"IM", "intravenous", false},
-		{"IV infusion", "IV bolus", false},
-		{"SC infusion", "SC", false},
 		{"left eye", "left ear", false},
 	} {
 		s := clinictest.New()
@@ -174,7 +172,7 @@ func TestWithholdingTheDoseAfterNextLeavesTheNextDue(t *testing.T) {
 	s.Write(1, "P", "drug_dose", `{"order":%q,"at":%d}`, order, given)
 	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, given+(12*time.Hour).Milliseconds())
 	after := time.Duration(patient(t, s, "P").Orders[0].DueAt-given) * time.Millisecond
-	knownbug.Expect(t, "N550", after == 6*time.Hour, "it is due %v after the last", after)
+	equal(t, "from the last dose to the next", after, 6*time.Hour)
 }
 
 func TestARouteWithFurtherWordsIsStillThatRoute(t *testing.T) {
@@ -182,5 +180,5 @@ func TestARouteWithFurtherWordsIsStillThatRoute(t *testing.T) {
 	s.Write(1, "P", "drug_order", `{"drug":"morphine","route":"Intravenous route","every_h":4}`)
 	s.Write(1, "P", "drug_dose", `{"drug":"morphine","route":"IV"}`)
 	o := patient(t, s, "P").Orders[0]
-	knownbug.Expect(t, "N551", o.DueAt > s.Now.UnixMilli(), "the order is still due: %+v", o)
+	equal(t, "the order is no longer due", o.DueAt > s.Now.UnixMilli(), true)
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 )
 
@@ -66,7 +67,7 @@ func courses(doses record.History) (all []record.History) {
 	index := map[course]int{}
 	at := make(map[*record.Record]int64, len(doses))
 	for _, r := range slices.Backward(doses) {
-		c := course{cmp.Or(DrugOf(r), r.Field("order")), Given(r)}
+		c := course{cmp.Or(drugs.DrugOf(r), r.Field("order")), drugs.Given(r)}
 		if _, known := index[c]; !known {
 			index[c] = len(all)
 			all = append(all, nil)
@@ -120,9 +121,9 @@ func raiseShared(in *record.Inbox, open []record.History) {
 	}
 	a := in.Raise(record.AlertLate, strconv.Itoa(total)+" doses arrived late", latest, func(r *record.Record) string {
 		if size[r] == 1 {
-			return describeDose(r)
+			return drugs.DescribeDose(r)
 		}
-		return describeDose(r) + " (the last of " + strconv.Itoa(size[r]) + ")"
+		return drugs.DescribeDose(r) + " (the last of " + strconv.Itoa(size[r]) + ")"
 	})
 	a.ID += record.AndEarlier
 	a.Acknowledged = false

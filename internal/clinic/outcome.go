@@ -1,13 +1,16 @@
 package clinic
 
 import (
+	"maps"
+
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // OutcomeKinds are the records that an Outcome rests on.
-var OutcomeKinds = append([]string{record.KindMove, record.KindTriage, record.KindDischarge, record.KindOrder, record.KindDose, record.KindAllergy}, AmendingKinds...)
+var OutcomeKinds = append([]string{record.KindMove, record.KindTriage, record.KindDischarge, record.KindOrder, record.KindDose, record.KindAllergy, record.KindFiling}, AmendingKinds...)
 
 // An Outcome is what became of the patients, the orders and the blood on the charts that are folded together.
 type Outcome struct {
@@ -17,9 +20,9 @@ type Outcome struct {
 	// Stays has each patient's, under the key that they keep.
 	Stays map[string][]Stay
 	// InDoubt has, under the same key, the allergies that are on another's chart and may be theirs.
-	InDoubt map[string][]Allergy
+	InDoubt map[string][]drugs.Allergy
 	Units   map[string]*blood.Unit
-	Orders  []Order // struck ones too, as they were written
+	Orders  []drugs.Order // struck ones too, as they were written
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
 }
@@ -45,20 +48,16 @@ func (o *Outcome) addFamily(s Site, f *family) {
 		stays[p], _ = s.stayOf(*p)
 		for _, r := range p.History {
 			if r.Kind == record.KindOrder && r.Struck && r.Field("stop") == "" {
-				o.Orders = append(o.Orders, OrderOf(r))
+				o.Orders = append(o.Orders, drugs.Order{Prescription: drugs.ReadOrder(r)})
 			}
 		}
-		drugs := p.drugChart()
-		o.Orders = append(o.Orders, drugs.orders...)
-		for _, d := range drugs.doses {
-			if d.Order != d.record.Ref("order") {
-				o.CountsFor[d.ID] = d.Order
-			}
-		}
+		list := p.drugList()
+		o.Orders = append(o.Orders, list.Orders()...)
+		maps.Copy(o.CountsFor, list.Filed())
 	}
 	o.Patients = map[string]Summary{}
 	o.Stays = map[string][]Stay{}
-	o.InDoubt = map[string][]Allergy{}
+	o.InDoubt = map[string][]drugs.Allergy{}
 	for _, entity := range f.chains {
 		o.Patients[entity.Key] = stays[f.wearer(entity.Key)].under(entity.Key)
 		if o.Patients[entity.Key].MergedInto == "" {

@@ -3,6 +3,7 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -10,8 +11,8 @@ import (
 // A Patient is a whole chart. Its lists are in history order and leave out what is struck; Timeline leaves out nothing.
 type Patient struct {
 	Summary
-	Orders       []Order          `json:"orders"`
-	Doses        []Dose           `json:"doses"`
+	Orders       []drugs.Order    `json:"orders"`
+	Doses        []drugs.Dose     `json:"doses"`
 	Vitals       *record.Record   `json:"vitals,omitempty"` // the set that was taken last
 	Signs        []Sign           `json:"signs"`            // the latest of each sign, whichever set it is in
 	Surgeries    []*record.Record `json:"surgeries"`
@@ -20,10 +21,9 @@ type Patient struct {
 	// ReportItems is what the latest stay's registrations have ticked for the daily report.
 	ReportItems []string `json:"report_items,omitempty"`
 	// Courses are the doses that were given, by drug.
-	Courses []Course `json:"-"`
+	Courses []drugs.Course `json:"-"`
 
 	movesMatterFrom int64
-	ordered         record.History // every order's record, struck ones too, since a reader may take Timeline away
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -32,27 +32,22 @@ func (s Site) Patient(key string) (*Patient, error) {
 	if err != nil {
 		return nil, err
 	}
-	drugs := who.drugChart()
-	summary, err := s.summariseWith(key, who, drugs)
+	list := who.drugList()
+	summary, err := s.summariseWith(key, who, list)
 	if err != nil {
 		return nil, err
 	}
 	p := &Patient{
 		Summary:      summary,
-		Orders:       drugs.orders,
-		Doses:        drugs.doses,
-		Courses:      drugs.courses(),
+		Orders:       list.Orders(),
+		Doses:        list.Doses(),
+		Courses:      list.Courses(),
 		Surgeries:    s.Describe(operations(who.History)),
 		Transfusions: s.Describe(who.Of(record.KindTransfusion)),
 		Timeline:     who.History,
 		ReportItems:  who.reportItems(),
 	}
 	p.movesMatterFrom = who.movesMatterFrom()
-	for _, r := range who.History {
-		if r.Kind == record.KindOrder {
-			p.ordered = append(p.ordered, r)
-		}
-	}
 	vitals := who.passage().InCareOrder(who.ofThisStay(who.Of(record.KindVitals)))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {

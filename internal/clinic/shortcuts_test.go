@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -86,7 +87,8 @@ func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
 		for _, o := range p.Orders {
 			equal(t, what+": open after death", died && !shared && o.Open(), false)
 			for _, d := range p.Doses {
-				same := clinic.NamesDrug(d.Drug, o.Drug) && clinic.NamesDrug(o.Drug, d.Drug)
+				table, _ := drugs.ParseTable("", "")
+				same := table.Finds(d.Drug, o.Drug) && table.Finds(o.Drug, d.Drug)
 				equal(t, what+": a dose after the last", same && d.Given && d.At > o.LastDose, false)
 			}
 		}

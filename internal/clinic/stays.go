@@ -213,9 +213,9 @@ func (p person) stays() (stays []Stay) {
 }
 
 // endedByMove raises the orders that ended when a move began the present stay. It may only have been meant to undo the discharge.
-func endedByMove(in *record.Inbox, w *passage, drugs *drugChart) {
-	for i, r := range drugs.records {
-		if back := w.lastReturn(r.Band()); back != nil && back.arrival.Kind == record.KindMove && drugs.orders[i].Lapsed {
+func endedByMove(in *record.Inbox, w *passage, lapsed record.History) {
+	for _, r := range lapsed {
+		if back := w.lastReturn(r.Band()); back != nil && back.arrival.Kind == record.KindMove {
 			in.Raise(record.AlertStay, "A move after a discharge began a new stay, without the last one's orders. If they never left, correct the discharge",
 				record.History{back.discharge, back.arrival}, Describe)
 			return
@@ -224,12 +224,12 @@ func endedByMove(in *record.Inbox, w *passage, drugs *drugChart) {
 }
 
 // betweenStays raises the orders that were written during the present stay, and are dated after the last but too long before it.
-func betweenStays(in *record.Inbox, w *passage, drugs *drugChart) {
+func betweenStays(in *record.Inbox, w *passage, orders record.History) {
 	const mostNamed = 3
 	var lapsed record.History
-	for i, r := range drugs.records {
+	for _, r := range orders {
 		back := w.lastReturn(r.Band())
-		if back != nil && drugs.orders[i].Lapsed && r.At() > back.discharge.At() && r.Written() > back.arrival.Written() {
+		if back != nil && r.At() > back.discharge.At() && r.Written() > back.arrival.Written() {
 			lapsed = append(lapsed, r)
 		}
 	}

@@ -120,7 +120,7 @@ func TestOnlyACorrectionUndoesADeath(t *testing.T) {
 		stays := staysOf(t, s, "P")
 		equal(t, name+": stays", []any{len(stays), stays[0].Discharge.ID}, []any{1, death})
 		s.Write(1, "P", "correction", `{"target":%q}`, death)
-		equal(t, name+", corrected", patient(t, s, "P").Orders[0].Open(), true)
+		equal(t, name+", corrected", patient(t, s, "P").Orders[0].Open(), name != "going home")
 	}
 }
 

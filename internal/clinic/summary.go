@@ -1,10 +1,10 @@
 package clinic
 
 import (
-	"errors"
 	"slices"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -13,11 +13,10 @@ import (
 type Summary struct {
 	Key string `json:"key"`
 	Identity
-	Triage    Triage    `json:"triage"`
-	Place     Place     `json:"place"`
-	Allergies []Allergy `json:"allergies"`
-	// Due is the next dose of each order, soonest first, while the stay lasts.
-	Due []Due `json:"due,omitempty"`
+	Triage    Triage          `json:"triage"`
+	Place     Place           `json:"place"`
+	Allergies []drugs.Allergy `json:"allergies"`
+	drugs.Brief
 	// Home is the ward and bed that stay the patient's while Place is one that no phone belongs to.
 	Home *Place `json:"home,omitempty"`
 	// Claimed are the wards that records put the patient in, while they disagree. Each one's board has the patient.
@@ -131,11 +130,11 @@ func (sum Summary) InCare() bool {
 }
 
 func (s Site) summarise(key string, p person) (Summary, error) {
-	return s.summariseWith(key, p, p.drugChart())
+	return s.summariseWith(key, p, p.drugList())
 }
 
-func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, error) {
-	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Records: len(p.History)}
+func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, error) {
+	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Brief: list.Brief(), Records: len(p.History)}
 	for _, r := range p.History {
 		if r.Missing {
 			sum.Missing++
@@ -153,19 +152,16 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		sum.Identity = eitherOf(sum.Rivals)
 	}
 	unsorted(in, p, &sum)
+	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0
 	sum.Triage = triage(in, k, p.triages())
 	place(in, k, p, &sum)
 	afterDeath(in, p, &sum)
 	vitalsInDoubt(in, k, p.ofThisStay(p.Of(record.KindVitals)))
 	detailsInDoubt(in, k, p)
 	restartsInDoubt(in, k, p)
-	if sum.Discharged == "" || len(sum.Rivals) > 0 && p.mayBeSeveral() {
-		sum.Due = drugs.due()
-	}
 	if sum.Discharged == "" {
-		endedByMove(in, p.passage(), drugs)
-		lostDoses(in, drugs)
-		betweenStays(in, p.passage(), drugs)
+		endedByMove(in, p.passage(), list.LapsedOrders())
+		betweenStays(in, p.passage(), list.LapsedOrders())
 		if sum.Triage.Category == "" {
 			lapsedTriage(in, p)
 		}
@@ -175,12 +171,9 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		treatedOnTag(in, p, &sum)
 		passedOverReturn(in, p, &sum)
 	}
-	doubleDoses(in, k, drugs)
-	untimedDoses(in, p.Of(record.KindDose))
 	lateArrivals(in, k, p.History)
-	secondOrders(in, p, drugs.open())
-	_, errBlood := blood.Review(in, k, p.History, p.keys)
-	err := errors.Join(againstAllergies(in, p, drugs), errBlood)
+	list.Raise(in)
+	_, err := blood.Review(in, k, p.History, p.keys)
 	in.RaiseTooLarge()
 	sum.Alerts, sum.MoreAlerts = in.Worded()
 	return sum.under(key), err

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/model/event"
 )
 
@@ -267,7 +268,7 @@ func TestMendingTheLastStaysDischargeEndsNoReturn(t *testing.T) {
 				s.Write(1, "P", "discharge", `{"outcome":"transferred","at":%d}`, left+when.Milliseconds())
 				what := fmt.Sprint(way, " ", struck, " ", when)
 				p := expectOnBoard(t, what, s, "w2", true)
-				equal(t, what, []any{p.Triage.Category, slices.ContainsFunc(p.Due, func(d clinic.Due) bool { return d.Drug == "insulin" }),
+				equal(t, what, []any{p.Triage.Category, slices.ContainsFunc(p.Due, func(d drugs.Due) bool { return d.Drug == "insulin" }),
 					slices.Contains(openKinds(p.Alerts), "place")}, []any{"red", true, true})
 				s.Write(2, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
 				expectOnBoard(t, what+", and gone again", s, "w2", false)

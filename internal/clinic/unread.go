@@ -4,14 +4,15 @@ import (
 	"bytes"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 )
 
 // forms has each kind's fields that are more than text. Any kind may have atForm too.
 var forms = map[string][]record.Form{
-	record.KindOrder:        {{Field: "every_h", Fits: record.Gives(interval)}, {Field: "stop", Fits: record.Gives(record.RefOf)}},
-	record.KindDose:         {{Field: "given", Fits: record.IsFlag}, {Field: "order", Fits: record.Gives(record.RefOf)}},
+	record.KindOrder:        {{Field: "stop", Fits: record.Gives(record.RefOf)}},
+	record.KindDose:         {{Field: "given", Fits: record.IsFlag}, {Field: "order", Fits: drugs.NamesOrder}},
 	record.KindSurgery:      {{Field: "start", Fits: record.IsMoment}, {Field: "end", Fits: record.IsMoment}},
 	record.KindTransfusion:  {{Field: "emergency", Fits: record.IsFlag}},
 	record.KindRegister:     {{Field: "blood_group", Fits: blood.IsGroupField}},
@@ -22,7 +23,7 @@ var forms = map[string][]record.Form{
 // crucialTexts has each kind's text fields that must not pass unseen if they come as an object or a list.
 var crucialTexts = map[string][]string{
 	record.KindTriage:       {"category"},
-	record.KindVitals:       {"pulse", "systolic", "diastolic", "resp", "spo2", "temp", "gcs", "pain"},
+	record.KindVitals:       {"pulse", "systolic", "diastolic", "resp", "spo2", "temp", "gcs", "pain", "weight"},
 	record.KindOrder:        {"dose"},
 	record.KindDose:         {"dose"},
 	record.KindBloodReceive: {"product"},

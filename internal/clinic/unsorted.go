@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -121,12 +122,14 @@ func (d doubt) unsorted() record.History {
 }
 
 // allergies has the patient's own, and those on another chart that may be theirs.
-func (p person) allergies() []Allergy { return append(allergiesIn(p.History), p.allergiesInDoubt()...) }
+func (p person) allergies() []drugs.Allergy {
+	return append(drugs.Allergies(p.Of(record.KindAllergy, record.KindRegister)...), p.allergiesInDoubt()...)
+}
 
-func (p person) allergiesInDoubt() (all []Allergy) {
+func (p person) allergiesInDoubt() (all []drugs.Allergy) {
 	for _, d := range p.doubts() {
 		if d.holder.survivor != p.survivor {
-			all = append(all, allergiesIn(d.records)...)
+			all = append(all, drugs.Allergies(d.records.Of(record.KindAllergy, record.KindRegister)...)...)
 		}
 	}
 	return all

@@ -34,7 +34,8 @@ func TestADrugWithAVeryShortNameDrawsItsWarnings(t *testing.T) {
 		mentions(t, drug, got, "Allergic to "+written)
 		mentions(t, drug, got, "was given")
 		for _, other := range []string{"Td", "ketamine 5 mg", "-"} {
-			equal(t, other+" after "+drug, warnings(t, s, "drug_dose", `{"drug":%q}`, other), "")
+			equal(t, other+" after "+drug, warnings(t, s, "drug_dose", `{"drug":%q}`, other),
+				"“"+other+"” was not recognised, and this patient has allergies. Check them yourself.")
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // A Sign is the latest reading of one vital sign.
 type Sign struct {
-	Name   string   `json:"name"`  // pulse, BP, resp, SpO2, temp, GCS or pain
+	Name   string   `json:"name"`  // pulse, BP, resp, SpO2, temp, GCS, pain or weight
 	Value  string   `json:"value"` // as it was written
 	At     int64    `json:"at"`
 	Record event.ID `json:"record"`
@@ -33,6 +33,7 @@ var measures = []measure{
 	{"temp", []string{"temp"}},
 	{"GCS", []string{"gcs"}},
 	{"pain", []string{"pain"}},
+	{"weight", []string{"weight"}},
 }
 
 // in gives the reading that a record has, or nothing. Half a blood pressure shows which half it is.

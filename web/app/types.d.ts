@@ -93,7 +93,11 @@ export interface Summary {
   unsorted?: Unsorted[];
   group_withheld?: boolean;
   allergies: { substance: string; reaction?: string; severity?: string }[];
-  due?: { drug: string; at: number }[];
+  no_known_allergies?: boolean;
+  due?: Due[];
+  due_unknown?: Due[];
+  running?: string[];
+  unfiled_doses?: { id: string; text: string; orders: { id: string; text: string }[] }[];
   discharged?: string;
   merged_into?: string;
   keys: string[];
@@ -109,12 +113,27 @@ export interface Row extends Summary {
   hazards?: string[];
 }
 
+export type Due = { drug: string; at: number; until?: number; allergy?: string };
+
 export interface Order {
   id: string;
   drug: string;
   dose?: string;
   route?: string;
-  every_h?: number;
+  text: string;
+  shape: "once" | "scheduled" | "as_needed" | "infusion" | "unknown";
+  rate?: string;
+  starts_at: number;
+  ends_at?: number;
+  unchecked?: boolean;
+  allergy?: string;
+  due_state: "yes" | "no" | "unknown";
+  unknown_why?: "lost" | "offline" | "rebuilding" | "unfiled" | "timing";
+  expected_at?: number;
+  not_before?: number;
+  recent_doses?: { at: number; amount: number; unit: string }[];
+  running_since?: number;
+  running_rate?: string;
   unread_every?: string;
   doses_unknown?: boolean;
   stopped?: boolean;
@@ -274,6 +293,8 @@ export interface Calls {
   scan(picture: { width: number; pixels: string }): string;
   unknown(): { key: string; alias: string };
   warnings(draft: { write: Write; now: number }): string[];
+  drugNames(nothing: object): string[];
+  drugCoverage(typed: { drug: string; route: string; allergies: Summary["allergies"] }): string[];
   readNumber(typed: string): number;
   /** Gives two moments for a time in the hour that repeats. */
   readTime(typed: string): number[];

@@ -1,6 +1,6 @@
 // Puts values into the words that staff see.
 import { when } from "./time.js";
-/** @import { Alert, Chart, Order, State, Summary, Unit } from "./types.js" */
+/** @import { Alert, Chart, State, Summary, Unit } from "./types.js" */
 
 /** @type {Record<State, string>} */
 export const states = { local: "Only on this phone", stamped: "Sending", safe: "Saved", refused: "Not accepted" };
@@ -33,21 +33,6 @@ export const dotted = (...parts) => parts.filter(Boolean).join(" · ");
 
 /** @param {Summary} patient */
 export const nameOf = (patient) => patient.name || (patient.alias ? `“${patient.alias}”` : "Name not known");
-
-/** @param {Order} order */
-export const orderText = ({ drug, dose, route, every_h }) =>
-  [drug, dose, route, every_h && `every\u00a0${every_h}\u00a0h`].filter(Boolean).join(" ");
-
-/** @param {Order} order */
-export const orderTimes = ({ last_dose, withheld, on_hold, due_at, unread_every, doses_unknown }) =>
-  dotted(
-    on_hold && "On hold",
-    last_dose ? `Last given ${when(last_dose)}` : !doses_unknown && "Not given yet",
-    doses_unknown && (due_at ? "A colleague may have given it: ask first" : "Its doses may have been lost"),
-    withheld && `withheld ${when(withheld.at)}${withheld.reason ? ` (${withheld.reason})` : ""}`,
-    due_at && `due ${when(due_at)}`,
-    unread_every && `may repeat: “${unread_every}” was not understood, so no later dose will show as due`,
-  );
 
 /**
  * The latest of each vital sign, with when it was taken. The newest come first.

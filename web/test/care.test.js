@@ -56,16 +56,22 @@ test("a shift on the ward", async (t) => {
   });
 
   await t.test("an open form tells of a dose that someone else has just given", async () => {
-    await a.record("Order", { Drug: "ketamine", [amount]: "20 mg" });
+    await a.record("Order", { Drug: "ketamine", IV: true, Once: true, [amount]: "20 mg" });
     await a.press("Give");
     await b.openChart("P-1");
     await b.record("Give", {});
-    await a.sees("Just in: Given: ketamine 20 mg (phone-1)");
+    await a.sees("Just in: Given: ketamine 20 mg IV (phone-1)");
     await a.page.goBack();
   });
 
   await t.test("a dose long before its time draws a warning", async () => {
-    await a.record("Order", { Drug: "cefazolin", [amount]: "2 g", "Every how many hours (empty for once)": "8" });
+    await a.record("Order", {
+      Drug: "cefazolin",
+      IV: true,
+      Scheduled: true,
+      [amount]: "2 g",
+      "Every how many hours": "8",
+    });
     await a.record("Give", {});
     await a.record("Give", {}, "This dose is early.");
     await a.record("Stop", { Why: "Rash" });

@@ -9,7 +9,7 @@ import { eventually, Site } from "./site.js";
 import { commandLinePhone, load, phonesWard, serversWard } from "./ward.js";
 
 const amount = "Amount, with its unit";
-const every = "Every how many hours (empty for once)";
+const every = "Every how many hours";
 const zone = "Europe/Athens";
 const hourMs = 3_600_000;
 const yearMs = 365 * 24 * hourMs;
@@ -109,7 +109,7 @@ test("doses, numbers and times", async (t) => {
   });
 
   await t.test("the board and the top of the chart say what is due", async () => {
-    await a.record("Order", { Drug: "morphine", [amount]: "5 mg", [every]: "4" });
+    await a.record("Order", { Drug: "morphine", IV: true, Scheduled: true, [amount]: "5 mg", [every]: "4" });
     await a.button("Give").waitFor();
     // Both are measured in one step, since the chart is drawn again as the order is stamped.
     const [give, triage] = await a.page.evaluate(() => {
@@ -154,7 +154,7 @@ test("doses, numbers and times", async (t) => {
 
   await t.test("a withheld order stays on the list", async () => {
     await admit("P-2");
-    await a.record("Order", { Drug: "cefazolin", [amount]: "2 g" });
+    await a.record("Order", { Drug: "cefazolin", IV: true, Once: true, [amount]: "2 g" });
     await a.record("Give", { "Not given": true, "If not, why": "no line" });
     await a.sees(/withheld .* \(no line\)/);
     await a.record("Give", {});
@@ -163,7 +163,7 @@ test("doses, numbers and times", async (t) => {
 
   await t.test("numbers are read as meant, refused or questioned", async () => {
     await a.press("Order");
-    await a.fill({ Drug: "مورفين", [amount]: "10-20 mg" });
+    await a.fill({ Drug: "مورفين", IV: true, Scheduled: true, [amount]: "10-20 mg" });
     await a.page.getByLabel(every).pressSequentially("0,5");
     await a.press("Record");
     await eventually(() => assert.equal(last().every_h, 0.5));
@@ -245,7 +245,7 @@ test("doses, numbers and times", async (t) => {
 
   await t.test("notices of late doses do not push a double dose off the chart", async () => {
     await admit("P-4");
-    await a.record("Order", { Drug: "ketamine", [amount]: "20 mg" });
+    await a.record("Order", { Drug: "ketamine", IV: true, Once: true, [amount]: "20 mg" });
     await b.openChart("P-4");
     await b.sees("Not given yet");
     await site.destroy();

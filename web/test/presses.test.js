@@ -85,7 +85,7 @@ test("hurried presses", async (t) => {
   });
 
   await t.test("a form is not recorded by the second half of the tap that opened it", async () => {
-    await phone.record("Order", { Drug: "heparin", "Amount, with its unit": "5000 units" });
+    await phone.record("Order", { Drug: "heparin", IV: true, Once: true, "Amount, with its unit": "5000 units" });
     await page.evaluate(
       `addEventListener("click", () => (self.early ??= new MouseEvent("click", { cancelable: true })))`,
     );

@@ -51,8 +51,10 @@ test("three browsers rebuild a destroyed server", async (t) => {
     await a.record("Allergy", { "Allergic to": "penicillin" });
     await a.record("Order", {
       Drug: "ketamine",
+      IV: true,
+      Scheduled: true,
       "Amount, with its unit": "20 mg",
-      "Every how many hours (empty for once)": "4",
+      "Every how many hours": "4",
     });
     await b.record("Register", { Wristband: "P-2", Name: "Tomas Reyes", Bed: "2", "O+": true });
     await c.record("Register", { Wristband: "P-3", Name: markup });

@@ -6,7 +6,7 @@ import { eventually, Site } from "./site.js";
 import { commandLinePhone, load } from "./ward.js";
 
 const amount = "Amount, with its unit";
-const every = "Every how many hours (empty for once)";
+const every = "Every how many hours";
 const number = "Donation number, then the boxed character";
 
 /** @param {Phone} phone */
@@ -39,7 +39,7 @@ test("stays, deaths and lists", async (t) => {
   });
 
   await t.test("a dose that is given needs an amount", async () => {
-    await a.record("Order", { Drug: "Morphine", [amount]: "5 mg", [every]: "4" });
+    await a.record("Order", { Drug: "Morphine", IV: true, Scheduled: true, [amount]: "5 mg", [every]: "4" });
     await a.press("Give");
     await a.fill({ [amount]: "" });
     await a.press("Record");
@@ -52,7 +52,7 @@ test("stays, deaths and lists", async (t) => {
     await a.record("Discharge", { Home: true });
     await a.record("Move", { Bed: "4" }, "A move begins a new stay");
     await eventually(async () => assert.equal(await a.button("Give").count(), 0));
-    await a.record("Order", { Drug: "Morphine sulfate", [amount]: "4 mg", [every]: "4" });
+    await a.record("Order", { Drug: "Morphine sulfate", IV: true, Scheduled: true, [amount]: "4 mg", [every]: "4" });
     await a.sees("Last given");
     await a.record("Give", {}, "This dose is early.");
   });

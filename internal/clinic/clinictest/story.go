@@ -207,5 +207,8 @@ func (s *Story) Sought(_, _ event.Entity) event.Spans { return nil }
 // Cleared is empty.
 func (s *Story) Cleared(_, _ event.Entity) event.Spans { return nil }
 
+// Drugs is empty: the site has no drugs of its own.
+func (s *Story) Drugs() string { return "" }
+
 // DrugClasses is empty, which stands for the default table.
 func (s *Story) DrugClasses() string { return "" }

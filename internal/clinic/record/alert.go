@@ -33,6 +33,7 @@ const (
 	AlertDuplicate = "duplicate"
 	AlertStay      = "stay"
 	AlertLost      = "lost"
+	AlertUnfiled   = "unfiled"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

@@ -27,13 +27,14 @@ const (
 	KindBloodDiscard  = "blood_discard"
 	KindCorrection    = "correction"
 	KindAcknowledge   = "acknowledge"
+	KindFiling        = "filing"
 )
 
 // EssentialKinds are the kinds that a rebuild fetches first, and that phones keep longest.
 var EssentialKinds = []string{
 	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,
 	KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard,
-	KindMerge, KindSplit, KindMove, KindDischarge, KindCorrection,
+	KindMerge, KindSplit, KindMove, KindDischarge, KindCorrection, KindFiling,
 }
 
 // Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.

@@ -15,6 +15,9 @@ const (
 	year10000   = 253_402_300_800_000 // a time in microseconds comes after it
 )
 
+// lastEmptyYear is the latest of the years that programs write for no date at all, such as 0001, 1899, 1900 and 1970.
+const lastEmptyYear = 1970
+
 // Moment reads a field as a time in Unix milliseconds. A date alone is the start of that day at the site.
 func (r *Record) Moment(path string) (ms int64, ok bool) { return MomentOf(r.Get(path), r.Zone) }
 
@@ -37,10 +40,10 @@ func IsMoment(v gjson.Result) bool {
 // MomentOf reads a value as a time in Unix milliseconds.
 func MomentOf(v gjson.Result, zone *time.Location) (ms int64, ok bool) {
 	if v.Type == gjson.String {
-		if t, err := time.Parse(time.RFC3339, v.Str); err == nil {
+		if t, err := time.Parse(time.RFC3339, v.Str); err == nil && t.Year() > lastEmptyYear {
 			return t.UnixMilli(), true
 		}
-		if date, err := time.Parse(time.DateOnly, v.Str); err == nil {
+		if date, err := time.Parse(time.DateOnly, v.Str); err == nil && date.Year() > lastEmptyYear {
 			return StartOfDay(date, zone).UnixMilli(), true
 		}
 	}

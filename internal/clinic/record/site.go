@@ -33,8 +33,10 @@ type Site struct {
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.
 	Zone *time.Location
-	// DrugClasses is the site's table for warnings of allergy. The default is DefaultDrugClasses.
+	// DrugClasses is the site's table for warnings of allergy. The default is drugs.DefaultClasses.
 	DrugClasses string
+	// Drugs is the site's own table of drugs, with their other names and maximum doses. The default has none.
+	Drugs string
 	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
 	EachLateDose bool
 	// AlertsOfAKind is the most that a chart lists. The default is all.

@@ -59,7 +59,7 @@ var (
 	KnownKinds = vocabularyOf(
 		KindRegister, KindTriage, KindAllergy, KindVitals, KindOrder, KindDose, KindSurgery, KindNote, KindMove,
 		KindDischarge, KindMerge, KindSplit, KindTransfusion, KindBloodReceive, KindBloodHandover, KindBloodReturn,
-		KindBloodDiscard, KindCorrection, KindAcknowledge,
+		KindBloodDiscard, KindCorrection, KindAcknowledge, KindFiling,
 	)
 )
 

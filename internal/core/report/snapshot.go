@@ -33,6 +33,7 @@ type Snapshot struct {
 	absent     []Absentee
 	zone       string
 	classes    string
+	drugs      string
 	guide      directory.Guide
 	lenders    []*directory.Snapshot
 	signer     trust.Server
@@ -62,6 +63,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		facts:      h.Roster.AuthorFacts(),
 		unheard:    h.Roster.Unheard(),
 		absent:     absent,
+		drugs:      h.Roster.Setting(roster.SettingDrugs),
 		classes:    h.Roster.Setting(roster.SettingDrugClasses),
 		zone:       h.Roster.Setting(roster.SettingZone),
 		intruded:   intruded,
@@ -111,6 +113,9 @@ func (s *Snapshot) WrittenOff() event.Spans { return s.writtenOff }
 
 // Zone is the name of the site's time zone, or empty if it has none.
 func (s *Snapshot) Zone() string { return s.zone }
+
+// Drugs is the site's own table of drugs, or empty if it has set none.
+func (s *Snapshot) Drugs() string { return s.drugs }
 
 // DrugClasses is the site's table for warnings of allergy, or empty if it has set none.
 func (s *Snapshot) DrugClasses() string { return s.classes }

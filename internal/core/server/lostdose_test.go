@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 )
@@ -42,5 +41,7 @@ func TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose(t *testing.T) 
 	if due(server.Gaps) > 0 {
 		t.Fatal("it is due amid gaps")
 	}
-	knownbug.Expect(t, "N445", inRebuild == 0, "the dose was given, and is said to be due")
+	if inRebuild > 0 {
+		t.Error("the dose was given, and is said to be due")
+	}
 }

@@ -294,6 +294,9 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		doubt = c.narrow(doubt)
 	}
 	c.Lacks = site.Lacks(c.timeline, doubt)
+	if c.Patient != nil {
+		c.Patient.Doubt(doubt)
+	}
 	if st.State == server.Rebuilding && c.Early == nil {
 		return a.hurry(ctx, c, read)
 	}

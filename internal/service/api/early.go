@@ -57,9 +57,6 @@ func (c *chart) narrow(doubt record.Doubt) record.Doubt {
 		return doubt
 	}
 	doubt.Since = c.Early.Since.UnixMilli()
-	if c.Patient != nil {
-		c.Patient.KnownSince(doubt.Since)
-	}
 	return doubt
 }
 

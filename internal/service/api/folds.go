@@ -68,6 +68,7 @@ type folds struct {
 
 	turn     *semaphore.Weighted // held throughout a refresh, so that callers share the work
 	basis    foldBasis
+	doubt    record.Doubt // that the rows were folded with
 	versions server.Versions
 	due      map[string]bool // the keys that have changed and are yet to be folded, and whether each had a row
 	queue    []string        // those, and perhaps others, in the order that the ledger met them, so that neighbours share files
@@ -152,11 +153,14 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	basis.unheard = fmt.Sprint(snap.Unheard())
 	basis.lost = snap.Losses()
 	basis.zone = snap.Zone()
-	basis.classes = snap.DrugClasses()
+	basis.classes = snap.DrugClasses() + "\x00" + snap.Drugs()
 	a.kin.update(snap.Named())
 	f.noteChanges(basis, versions)
 	f.restTill = time.Time{} // until it is complete again
-	if err := f.foldDue(ctx, a.siteOf(snap), read); err != nil {
+	site := a.siteOf(snap)
+	site.Doubt.Rebuilding = snap.Standing().State == server.Rebuilding
+	f.noteDoubt(site.Doubt)
+	if err := f.foldDue(ctx, site, read); err != nil {
 		return err
 	}
 	if err := f.judgeRows(ctx, snap.Standing(), standings); err != nil {
@@ -198,6 +202,19 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 			f.rows = nil
 		}
 	}
+}
+
+// noteDoubt has the patients' rows folded again when a rebuild begins or ends, since that changes what is known to be due.
+// It puts nobody on the list, so no other chart is read.
+func (f *folds) noteDoubt(doubt record.Doubt) {
+	if doubt != f.doubt && f.entityType == record.PatientType {
+		for key := range f.byKey {
+			f.makeDue(key)
+		}
+		clear(f.byKey)
+		f.rows = nil
+	}
+	f.doubt = doubt
 }
 
 func (f *folds) makeDue(key string) {

@@ -19,7 +19,7 @@ var errNoPhoneYet = errors.New("no phone has reached this server since it starte
 // beforeAnyPhone is the routes that need not wait: they show no record and grant nothing, or care cannot wait for them.
 var beforeAnyPhone = map[string]bool{
 	"GET /status": true, "GET /exposure": true, "GET /addresses": true, "GET /invitations": true, "GET /closing": true,
-	"GET /report-items": true, "POST /kit-checks": true, "POST /writes": true,
+	"GET /report-items": true, "GET /drugs": true, "GET /drug-classes": true, "POST /kit-checks": true, "POST /writes": true,
 }
 
 // mustAwaitPhone reports whether a request's token is older than this run of the server, and no phone is known to have

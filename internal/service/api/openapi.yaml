@@ -469,6 +469,50 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /drugs:
+    get:
+      operationId: getDrugs
+      summary: The site's own drugs, with their other names and maximum doses
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setDrugs
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /drug-classes:
+    get:
+      operationId: getDrugClasses
+      summary: The classes by which an allergy warns of other drugs
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setDrugClasses
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /records:
     get:
       operationId: findRecords
@@ -939,6 +983,20 @@ components:
             type: object
             required: [substance]
             properties: { substance: { type: string }, reaction: { type: string } }
+        no_known_allergies: { type: boolean }
+        due: { type: array, items: { $ref: "#/components/schemas/Due" } }
+        due_unknown: { type: array, description: Doses that may have been given already., items: { $ref: "#/components/schemas/Due" } }
+        running: { type: array, description: The infusions that are running., items: { type: string } }
+        unfiled_doses:
+          type: array
+          description: Doses that could be under several orders. A `filing` record says which.
+          items:
+            type: object
+            required: [id, text, orders]
+            properties:
+              id: { type: string }
+              text: { type: string }
+              orders: { type: array, items: { type: object, properties: { id: { type: string }, text: { type: string } } } }
         discharged: { type: string }
         merged_into: { type: string }
         alerts: { $ref: "#/components/schemas/Alerts" }
@@ -964,23 +1022,61 @@ components:
             orders:
               type: array
               nullable: true
-              items:
-                type: object
-                required: [id, drug]
-                properties:
-                  id: { type: string }
-                  drug: { type: string }
-                  dose: { type: string }
-                  route: { type: string }
-                  every_h: { type: number }
-                  stopped: { type: boolean }
-                  last_dose: { type: integer, format: int64 }
-                  due_at: { type: integer, format: int64 }
+              items: { $ref: "#/components/schemas/Order" }
             doses: { type: array, nullable: true, items: { $ref: "#/components/schemas/Object" } }
             vitals: { $ref: "#/components/schemas/Record" }
             report_items: { $ref: "#/components/schemas/Texts" }
             surgeries: { $ref: "#/components/schemas/Records" }
             transfusions: { $ref: "#/components/schemas/Records" }
+
+    Due:
+      type: object
+      description: The next dose of one order.
+      required: [drug, at]
+      properties:
+        drug: { type: string }
+        at: { type: integer, format: int64 }
+        until: { type: integer, format: int64, description: The order's end. After it the dose is no longer wanted. }
+        allergy: { type: string }
+        why: { type: string, description: As an order's `unknown_why`. }
+
+    Order:
+      type: object
+      required: [id, drug, shape, text, due_state]
+      properties:
+        id: { type: string }
+        drug: { type: string }
+        text: { type: string }
+        shape: { type: string, enum: [once, scheduled, as_needed, infusion, unknown] }
+        dose: { type: string }
+        route: { type: string }
+        every_h: { type: number }
+        min_every_h: { type: number }
+        max_daily: { type: string }
+        indication: { type: string }
+        rate: { type: string }
+        unread_every: { type: string, description: A timing that was not understood. }
+        starts_at: { type: integer, format: int64 }
+        ends_at: { type: integer, format: int64, description: No dose is wanted from then on. Compare it with the time. }
+        stopped: { type: boolean }
+        lapsed: { type: boolean, description: It ended with its stay. }
+        completed: { type: boolean }
+        on_hold: { type: boolean }
+        unchecked: { type: boolean, description: Its drug is not in the site's table. }
+        allergy: { type: string, description: The substances of the allergies that it matches. }
+        last_dose: { type: integer, format: int64 }
+        due: { type: integer, description: "The next dose's slot, which that dose gives as its `due`." }
+        due_state: { type: string, enum: ["yes", "no", unknown], description: "`yes` means from `due_at` on." }
+        due_at: { type: integer, format: int64 }
+        doses_unknown: { type: boolean, description: It may have a later dose than the chart shows. }
+        unknown_why: { type: string, enum: [lost, rebuilding, offline, unfiled, timing] }
+        expected_at: { type: integer, format: int64, description: When it would be due if it has no later dose. }
+        not_before: { type: integer, format: int64, description: When an as-needed order next allows a dose. }
+        recent_doses: { type: array, items: { $ref: "#/components/schemas/Object" } }
+        running_since: { type: integer, format: int64 }
+        running_rate: { type: string }
+
+    DrugTable: { type: object, required: [table], properties: { table: { type: string } } }
 
     ReportItems: { type: object, required: [table], properties: { table: { type: string } } }
 

@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/model/event"
 )
 
@@ -37,7 +38,7 @@ func stateOf(s clinic.Summary) []any {
 
 // factsOf has no id or time, in which two histories of the same writes differ.
 func factsOf(s clinic.Summary) []any {
-	return []any{s.Identity, s.Triage.Category, s.Place, len(s.Allergies), len(s.Due), s.Discharged}
+	return []any{s.Identity, s.Triage.Category, s.Place, len(s.Allergies), len(s.Due) + len(s.DueUnknown), s.Discharged}
 }
 
 func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
@@ -81,7 +82,8 @@ func agreeWithNoServer(t *testing.T, seed uint64) {
 			same(key+" with no server", factsOf(chart.Summary), factsOf(whole.Summary))
 			same(key+"'s records", kindsOf(chart), kindsOf(Chart{Patient: *whole}))
 			paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))
-			same(key+"'s paper", []any{paper.Orders, paper.Discharge != nil}, []any{chart.Orders, chart.Discharged != ""})
+			stillOpen := slices.DeleteFunc(paper.Orders, func(o drugs.Order) bool { return o.Lapsed && chart.Discharged != "" })
+			same(key+"'s paper", []any{stillOpen, paper.Discharge != nil}, []any{chart.Orders, chart.Discharged != ""})
 			row := slices.IndexFunc(board, func(s clinic.Summary) bool { return slices.Contains(s.Keys, chart.Keys[0]) })
 			same(key+" is on the board", row >= 0, chart.InCare())
 			if row >= 0 {

@@ -226,6 +226,7 @@ func (a *App) site() clinic.Site {
 		Sought:      func(entity event.Entity) event.Spans { return a.files().Sought(entity) },
 		BootOrder:   bootOrder,
 		Zone:        a.zone(),
+		Drugs:       a.setting(roster.SettingDrugs),
 		DrugClasses: a.setting(roster.SettingDrugClasses),
 	}
 }

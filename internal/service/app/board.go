@@ -300,6 +300,7 @@ func (a *App) rows() []Row {
 			}
 		}
 		row.Alerts = []record.Alert{}
+		row.Brief = s.Doubted(a.doubtOfDoses(s.Chains))
 		rows = append(rows, row)
 	}
 	return rows

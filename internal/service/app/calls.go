@@ -72,6 +72,10 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.checkWard))
 	case "reportItems":
 		return call(argument, a.reportItems)
+	case "drugNames":
+		return call(argument, a.drugNames)
+	case "drugCoverage":
+		return call(argument, a.drugCoverage)
 	case "readNumber":
 		return call(argument, words.ParseNumber)
 	case "readTime":

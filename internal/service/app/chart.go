@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -55,10 +56,8 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 		page.Lacks = "No record has this wristband."
 		page.Complete = false
 	}
-	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
-	for i := range p.Orders {
-		p.Orders[i].DosesUnknown = p.Orders[i].DosesUnknown || !serving(a.host.Status()) // a colleague may have given it
-	}
+	p.Doubt(a.doubtOfDoses(p.Chains))
+	p.Orders = slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.Current(a.siteNow()) })
 	p.Doses = nil
 	p.Transfusions = nil
 	if p.Vitals != nil {

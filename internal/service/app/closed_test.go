@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -110,8 +111,8 @@ func rows(board []clinic.Summary) (all string) {
 
 // sheetEntry is what the handover sheet shows of one.
 func sheetEntry(p clinic.Patient) string {
-	open := openOrdersByTheRecords(p.Orders)
-	return asJSON([]any{row(p.Summary), append([]clinic.Order{}, open...), p.Signs, p.Vitals, p.Surgeries})
+	open := slices.DeleteFunc(append([]drugs.Order{}, p.Orders...), func(o drugs.Order) bool { return !o.Open() })
+	return asJSON([]any{row(p.Summary), append([]drugs.Order{}, open...), p.Signs, p.Vitals, p.Surgeries})
 }
 
 // view is what the screens should show, by the server's history.
@@ -244,15 +245,4 @@ func (a offline) catchesUp(h *hospital, ward, when string) {
 	if found := a.differences(want, true, open...); len(found) > 0 {
 		a.t.Fatalf("%s, after 30 s: %s", when, found[0])
 	}
-}
-
-// openOrdersByTheRecords leaves out the doubt that a phone with no server has of every order.
-func openOrdersByTheRecords(orders []clinic.Order) []clinic.Order {
-	open := []clinic.Order{}
-	for _, o := range orders {
-		if o.DosesUnknown = false; o.Open() {
-			open = append(open, o)
-		}
-	}
-	return open
 }

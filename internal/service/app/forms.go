@@ -10,8 +10,6 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-const colleaguesUnheard = "There is no server, so this phone cannot tell whether a colleague has given this dose. Ask before you give it."
-
 // A Draft is a write that has not been made yet.
 type Draft struct {
 	Write json.RawMessage `json:"write"`
@@ -29,9 +27,7 @@ func (c *check) draft(d Draft) ([]string, error) {
 	if kind := record.KindOf(w.Kind); kind == record.KindDose || kind == record.KindOrder {
 		who, _ := c.site().Summary(w.Entities[0].Key) // reading the chart cache cannot fail
 		warnings = slices.Concat(warnings, c.doubtsOfPatient(who), c.doubtsOfUnread())
-	}
-	if engine := c.host.Status(); record.KindOf(w.Kind) == record.KindDose && engine.Enrolled && !serving(engine) {
-		warnings = append(warnings, colleaguesUnheard)
+		warnings = append(warnings, c.doubtsOfColleagues(w, who)...)
 	}
 	return append([]string{}, warnings...), err
 }

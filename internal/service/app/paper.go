@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -54,6 +55,7 @@ func (a *App) paper(key string) Paper {
 		paper.Arrived = stay.Arrival.At()
 		if stay.Discharge != nil && patient.Discharged != "" {
 			paper.Discharge = &dated(stay.Discharge)[0]
+			paper.Orders = append(paper.Orders, a.openAtDischarge(*patient, stay.Discharge.ID)...)
 		}
 	}
 	paper.Operations = dated(inOrderOfCare(patient.Surgeries)...)
@@ -65,7 +67,7 @@ func (a *App) paper(key string) Paper {
 	for _, given := range patient.Courses {
 		last := given.Doses[len(given.Doses)-1]
 		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
-		if clinic.DrugOf(last) == "" && given.Drug != "" {
+		if drugs.DrugOf(last) == "" && given.Drug != "" {
 			course.Last.Text += " (" + given.Drug + ")"
 		}
 		paper.Courses = append(paper.Courses, course)
@@ -76,6 +78,12 @@ func (a *App) paper(key string) Paper {
 		}
 	}
 	return paper
+}
+
+// openAtDischarge gives the orders that ended with a stay, which whoever takes over the patient's care must know of.
+func (a *App) openAtDischarge(p clinic.Patient, discharge event.ID) []drugs.Order {
+	p.Doubt(a.doubtOfDoses(p.Chains))
+	return slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.LapsedAt(discharge) || p.Discharged == clinic.OutcomeDied })
 }
 
 func latestStay(site clinic.Site, key string) (clinic.Stay, bool) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/storage/store/memstore"
@@ -45,11 +46,12 @@ func TestWithNoServerAndNoPagesTheWardIsRightAndOthersCanBeTakenOver(t *testing.
 				t.Errorf("seed %d: the board is\n%s\nwant\n%s", seed, got, want.board)
 			}
 			needs := func(p *clinic.Patient) string {
-				open := openOrdersByTheRecords(p.Orders)
+				open := slices.DeleteFunc(append([]drugs.Order{}, p.Orders...), func(o drugs.Order) bool { return !o.Open() })
 				return asJSON([]any{p.Identity, p.Allergies, p.Triage, open})
 			}
 			for key, whole := range want.patients {
 				chart := a.chart(Query{Key: key})
+				whole.Doubt(record.Doubt{Offline: true})
 				if whole.InCare() && (needs(&chart.Patient) != needs(whole) || strings.Contains(chart.Lacks, "may lack allergies")) {
 					t.Errorf("seed %d: %s says %q, and has\n%s\nwant\n%s", seed, key, chart.Lacks, needs(&chart.Patient), needs(whole))
 				}

@@ -121,7 +121,7 @@ func (a *App) noticeBasis() {
 	})
 	a.files().Exclude(a.void)
 	basis := event.Digest(pack.Encode([]any{
-		a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses), authors, unheard,
+		a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses), a.setting(roster.SettingDrugs), authors, unheard,
 	}))
 	if basis == a.board.Basis {
 		return

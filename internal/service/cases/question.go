@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -47,6 +48,7 @@ type filter struct {
 	from, to int64 // the first is included, and the second is not
 	// drugs and carers remember which texts fit, since a chart has few of them and many records.
 	drugs, carers map[string]bool
+	table         *drugs.Table
 }
 
 func (q Question) filter(zone *time.Location) (filter, error) {
@@ -97,11 +99,12 @@ func readTime(text string, zone *time.Location, end func(daily.Day) time.Time, p
 // matches gives the records of one chart that stand and fit.
 func (f filter) matches(site clinic.Site, timeline []*record.Record) (records []*record.Record) {
 	f.drugs = map[string]bool{}
+	f.table, _ = drugs.ParseTable(site.Drugs, site.DrugClasses) // the fold that gave the timeline has read it
 	f.carers = map[string]bool{}
 	ordered := map[event.ID]string{}
 	for _, r := range timeline {
 		if r.Kind == record.KindOrder && f.Drug != "" {
-			ordered[r.ID] = clinic.DrugOf(r)
+			ordered[r.ID] = drugs.DrugOf(r)
 		}
 	}
 	for _, r := range timeline {
@@ -120,11 +123,11 @@ func (f filter) fitsDrug(r *record.Record, ordered map[event.ID]string) bool {
 	if r.Kind != record.KindDose && r.Kind != record.KindOrder {
 		return false
 	}
-	drug := clinic.DrugOf(r)
+	drug := drugs.DrugOf(r)
 	if drug == "" {
-		drug = cmp.Or(ordered[r.Ref("order")], ordered[r.Ref("stop")])
+		drug = cmp.Or(ordered[drugs.OrderOf(r)], ordered[r.Ref("stop")])
 	}
-	return remembered(f.drugs, drug, f.Drug, clinic.NamesDrug)
+	return remembered(f.drugs, drug, f.Drug, f.table.Finds)
 }
 
 func (f filter) fitsCarer(site clinic.Site, r *record.Record) bool {

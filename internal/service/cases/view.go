@@ -61,6 +61,8 @@ type Roster interface {
 	Zone() string
 	// DrugClasses is the site's table for warnings of allergy, or empty for the default.
 	DrugClasses() string
+	// Drugs is the site's own table of drugs.
+	Drugs() string
 }
 
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
@@ -73,11 +75,16 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
+		Drugs: site.Drugs(),
 	}
 }
 
-// Site is SiteOf the view.
-func (v View) Site(kin *clinic.Index) clinic.Site { return SiteOf(v, kin.Kin) }
+// Site is SiteOf the view, with the doubt that a rebuild casts on every chart.
+func (v View) Site(kin *clinic.Index) clinic.Site {
+	site := SiteOf(v, kin.Kin)
+	site.Doubt.Rebuilding = v.Standing().State == server.Rebuilding
+	return site
+}
 
 // KinOf indexes some entities.
 func KinOf(entities []event.Entity) *clinic.Index {

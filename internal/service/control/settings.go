@@ -1,13 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 	"unicode/utf8"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/zones"
@@ -44,19 +45,46 @@ func (c *Client) SetZone(ctx context.Context, name string) error {
 	return err
 }
 
-// SetDrugClasses replaces the table by which allergies are matched to drugs.
-func (c *Client) SetDrugClasses(ctx context.Context, table string) error {
-	if !utf8.ValidString(table) {
-		return errors.New("the table is not UTF-8 text; save it as UTF-8")
+// CheckDrugs says what is wrong with a site's own table of drugs, if anything.
+func CheckDrugs(table string) error {
+	_, err := drugs.ParseTable(table, "")
+	return cmp.Or(checkTableText(table), err)
+}
+
+// CheckDrugClasses says what is wrong with a table of classes of drug, if anything.
+func CheckDrugClasses(table string) error {
+	parsed, err := drugs.ParseTable("", table)
+	if err == nil && (table == "" || !parsed.HasClasses()) {
+		err = errors.New("the table has no classes")
 	}
-	classes, err := clinic.ParseDrugClasses(table)
-	if err != nil {
+	return cmp.Or(checkTableText(table), err)
+}
+
+func checkTableText(table string) error {
+	switch {
+	case !utf8.ValidString(table):
+		return errors.New("the table is not UTF-8 text; save it as UTF-8")
+	case len(table) > roster.MaxSetting:
+		return fmt.Errorf("the table has %d bytes, and may have at most %d", len(table), roster.MaxSetting)
+	}
+	return nil
+}
+
+// SetDrugs replaces the site's own drugs, with their other names and maximum doses.
+func (c *Client) SetDrugs(ctx context.Context, table string) error {
+	if err := CheckDrugs(table); err != nil {
 		return err
 	}
-	if len(classes) == 0 {
-		return errors.New("the table has no classes")
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugs, Value: table})
+	return err
+}
+
+// SetDrugClasses replaces the table by which allergies are matched to drugs.
+func (c *Client) SetDrugClasses(ctx context.Context, table string) error {
+	if err := CheckDrugClasses(table); err != nil {
+		return err
 	}
-	_, err = setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugClasses, Value: table})
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugClasses, Value: table})
 	return err
 }
 

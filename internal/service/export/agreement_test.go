@@ -128,7 +128,7 @@ func (d drawn) checkFHIR() {
 				open = append(open, o.ID.String())
 			}
 		}
-		d.same(key+"'s open orders", ids("MedicationRequest", "subject.display", key, "status", "active", "on-hold"), open)
+		d.same(key+"'s open orders", ids("MedicationRequest", "subject.display", key, "status", "active", "on-hold", "unknown"), open)
 		var allergies []string
 		for _, r := range p.Timeline {
 			if r.Kind == record.KindAllergy && !r.Struck {

@@ -3,7 +3,7 @@ package export
 import (
 	"cmp"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 )
@@ -13,14 +13,16 @@ func isOrder(r *record.Record) bool {
 }
 
 // orderStatus is a MedicationRequest's. One that is left active tells another system to give the drug.
-func orderStatus(o clinic.Order) string {
+func orderStatus(o drugs.Order) string {
 	switch {
 	case o.Stopped:
 		return "stopped"
-	case o.Spent():
+	case o.Completed:
 		return "completed"
-	case o.OnHold || o.Withheld != nil && !o.Repeats(): // it is not due, but may yet be given
+	case o.OnHold || o.Withheld != nil && (o.Shape == drugs.Once || o.Shape == drugs.Infusion): // it is not due, but may yet be given
 		return "on-hold"
+	case o.UnknownWhy == drugs.WhyUnfiled || o.DosesUnknown && o.Shape == drugs.Once:
+		return "unknown"
 	}
 	return "active"
 }
@@ -38,39 +40,29 @@ func requestStatus(r *record.Record, chart *notes) string {
 }
 
 func medication(r *record.Record) member {
-	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(clinic.DrugOf(r)), "not stated"))}
+	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(drugs.DrugOf(r)), "not stated"))}
 }
 
 func order(r *record.Record, chart *notes) object {
-	o := clinic.OrderOf(r)
-	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
-	if !o.Repeats() {
-		repeat = object{{"count", 1}}
-	}
-	if o.UnreadEvery != "" {
-		repeat = nil
-	}
-	if o.DueAt != o.Time {
-		repeat = append(repeat, member{"boundsPeriod", object{{"start", instant(o.DueAt)}}})
-	}
-	timing := object{{"repeat", repeat}, {"code", concept(o.UnreadEvery)}}
+	o := drugs.ReadOrder(r)
+	o.EndsAt = cmp.Or(chart.ends[r.ID], o.EndsAt)
 	return resource("MedicationRequest", r.ID.String(), object{
 		status(r, requestStatus(r, chart)), chart.subject(r), note(r), medication(r),
-		{"intent", cmp.Or(clinic.IntentOf(r), "order")},
+		{"intent", cmp.Or(drugs.IntentOf(r), "order")},
 		{"doNotPerform", when(r.Field("doNotPerform") == "true", true)},
 		{"authoredOn", instant(o.Time)},
-		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", timing}}}},
+		{"dosageInstruction", list{instruction(o)}},
 	})
 }
 
 func dose(r *record.Record, chart *notes) object {
 	standing := statusAmong(r, "completed", unfinished...)
 	reason := ""
-	if !clinic.Given(r) {
+	if !drugs.Given(r) {
 		standing = "not-done"
 		reason = r.Field("reason")
 	}
-	order := cmp.Or(chart.countsFor[r.ID], r.Ref("order"))
+	order := cmp.Or(chart.countsFor[r.ID], drugs.OrderOf(r))
 	_, known := chart.orders[order]
 	return resource("MedicationAdministration", r.ID.String(), object{
 		status(r, standing), chart.subject(r), note(r), medication(r),
@@ -82,8 +74,48 @@ func dose(r *record.Record, chart *notes) object {
 	})
 }
 
-// dosage is only there for a plain amount: R4 allows none without a quantity.
+// instruction gives an order as a Dosage.
+func instruction(o drugs.Prescription) object {
+	var repeat object
+	switch hours := cmp.Or(o.EveryH, o.MinEveryH); {
+	case o.Shape == drugs.Once:
+		repeat = object{{"count", 1}}
+	case hours > 0 && o.Shape != drugs.UnknownShape:
+		repeat = object{{"frequency", 1}, {"period", hours}, {"periodUnit", "h"}}
+	}
+	bounds := object{{"start", when(o.StartsAt != o.Time, instant(o.StartsAt))}, {"end", when(o.EndsAt != 0, instant(o.EndsAt))}}
+	asNeeded, most := o.Shape == drugs.AsNeeded, plainQuantity(o.MaxDaily)
+	// The text has whatever could not be given as a quantity.
+	text := []string{o.Dose}
+	if o.Rate != o.Dose && plainQuantity(o.Rate) == nil {
+		text = append(text, words.Labelled("at", o.Rate))
+	}
+	if most == nil {
+		text = append(text, words.Around("at most ", o.MaxDaily, " in 24 h"))
+	}
+	return object{
+		{"text", words.Joined(", ", text...)},
+		{"route", concept(o.Route)},
+		{"timing", object{{"repeat", append(repeat, member{"boundsPeriod", bounds})}, {"code", concept(o.UnreadEvery)}}},
+		{"asNeededBoolean", when(asNeeded && o.Indication == "", true)},
+		{"asNeededCodeableConcept", when(asNeeded, concept(o.Indication))},
+		{"doseAndRate", list{object{{"doseQuantity", when(o.Dose != o.Rate, plainQuantity(o.Dose))}, {"rateQuantity", plainQuantity(o.Rate)}}}},
+		{"maxDosePerPeriod", when(most != nil, object{{"numerator", most}, {"denominator", plainQuantity("24 h")}})},
+	}
+}
+
+// dosage is only there for a plain amount or rate: R4 allows none without a quantity.
 func dosage(r *record.Record) any {
-	value, unit, plain := words.Amount(clinic.DoseAmount(r))
-	return when(plain, object{{"dose", object{{"value", value}, {"unit", unit}}}, {"route", concept(clinic.RouteOf(r))}})
+	amount, rate := drugs.AmountOf(r), drugs.RateOf(r)
+	if amount == rate {
+		amount = ""
+	}
+	dose, speed := plainQuantity(amount), plainQuantity(rate)
+	return when(dose != nil || speed != nil, object{{"dose", dose}, {"route", concept(drugs.RouteOf(r))}, {"rateQuantity", speed}})
+}
+
+// plainQuantity gives one number and its unit as a Quantity, and nil for any other text.
+func plainQuantity(written string) any {
+	value, unit, plain := words.Amount(written)
+	return when(plain, object{{"value", value}, {"unit", unit}})
 }

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -24,9 +25,12 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 	if err != nil {
 		return nil, err
 	}
-	n := &notes{Amendments: folded.Amendments, countsFor: folded.CountsFor, orders: make(map[event.ID]string, len(folded.Orders))}
+	n := &notes{Amendments: folded.Amendments, countsFor: folded.CountsFor, orders: make(map[event.ID]string, len(folded.Orders)), ends: map[event.ID]int64{}}
 	for _, o := range folded.Orders {
 		n.orders[o.ID] = orderStatus(o)
+		if o.EndsAt != 0 {
+			n.ends[o.ID] = max(o.EndsAt, o.StartsAt)
+		}
 	}
 	for _, chain := range folded.Chains {
 		chain = clinic.Meant(chain)
@@ -46,7 +50,7 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 }
 
 // allergiesInDoubt gives a patient those that are recorded on another's chart, until staff have sorted the two.
-func allergiesInDoubt(key string, allergies []clinic.Allergy) (all []object) {
+func allergiesInDoubt(key string, allergies []drugs.Allergy) (all []object) {
 	for i, a := range allergies {
 		all = append(all, resource("AllergyIntolerance", keyID(key)+"-"+strconv.Itoa(i+1), object{
 			{"patient", reference("Patient", key)},

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 )
 
@@ -18,7 +19,7 @@ func eventResources(r *record.Record, chart *notes, units []string) []object {
 	case patient && r.Kind == record.KindVitals:
 		return vitals(r, chart)
 	case patient && r.Kind == record.KindAllergy:
-		return []object{allergy(r, chart, r.ID.String(), clinic.AllergyOf(r))}
+		return []object{allergy(r, chart, r.ID.String(), drugs.ReadAllergy(r))}
 	case isOrder(r):
 		return []object{order(r, chart)}
 	case patient && r.Kind == record.KindDose:
@@ -28,7 +29,7 @@ func eventResources(r *record.Record, chart *notes, units []string) []object {
 	}
 	resources := []object{document(r, chart, bloodProducts(units))}
 	if r.Key(record.PatientType) != "" {
-		for i, listed := range clinic.AllergiesOf(r) { // in a registration
+		for i, listed := range drugs.Allergies(r) { // in a registration
 			resources = append(resources, allergy(r, chart, r.ID.String()+"."+strconv.Itoa(i+1), listed))
 		}
 	}
@@ -74,7 +75,7 @@ func triage(r *record.Record, chart *notes) object {
 	})
 }
 
-func allergy(r *record.Record, chart *notes, id string, a clinic.Allergy) object {
+func allergy(r *record.Record, chart *notes, id string, a drugs.Allergy) object {
 	clinical, verification := allergyStatus(r)
 	return resource("AllergyIntolerance", id, object{
 		{"patient", chart.subject(r).value},
@@ -90,7 +91,7 @@ func allergy(r *record.Record, chart *notes, id string, a clinic.Allergy) object
 // allergyStatus keeps the statuses that an allergy came with, as far as R4 allows them. It is active where the chart
 // warns of it, and its note has any status that was not understood.
 func allergyStatus(r *record.Record) (clinical, verification string) {
-	clinical, verification = clinic.AllergyStatus(r)
+	clinical, verification = drugs.AllergyStatus(r)
 	if r.Struck || verification == "entered-in-error" {
 		return "", "entered-in-error"
 	}
@@ -98,7 +99,7 @@ func allergyStatus(r *record.Record) (clinical, verification string) {
 		verification = ""
 	}
 	switch {
-	case len(clinic.AllergiesOf(r)) > 0:
+	case len(drugs.Allergies(r)) > 0:
 		return "active", verification
 	case clinical == "resolved":
 		return clinical, verification

@@ -31,6 +31,7 @@ var (
 		{"resp", coded(loinc, "9279-1"), "/min"},
 		{"spo2", coded(loinc, "2708-6"), "%"},
 		{"temp", coded(loinc, "8310-5"), "Cel"},
+		{"weight", coded(loinc, "29463-7"), "kg"},
 	}
 	pressures = []measure{{"systolic", coded(loinc, "8480-6"), "mm[Hg]"}, {"diastolic", coded(loinc, "8462-4"), "mm[Hg]"}}
 	scores    = []measure{{"gcs", coded(loinc, "9269-2"), ""}, {"pain", coded(loinc, "72514-3"), ""}}

@@ -22,6 +22,7 @@ const (
 type notes struct {
 	*clinic.Amendments
 	orders    map[event.ID]string   // the status of each
+	ends      map[event.ID]int64    // of the orders that have one, which a stop that is dated ahead may have given them
 	countsFor map[event.ID]event.ID // as in clinic.Outcome
 	// heads is the resources of the patients or the units, until they have been written.
 	heads []object
@@ -82,7 +83,7 @@ func (g *guide) learn(entity event.Entity) (*notes, error) {
 		return nil, err
 	}
 	n.cut = allowance.Cut()
-	n.size = notesSize + n.Size() + len(n.orders) + len(n.countsFor)
+	n.size = notesSize + n.Size() + len(n.orders) + len(n.ends) + len(n.countsFor)
 	g.size += n.size
 	g.byEntity[entity] = n
 	for _, other := range n.Chains {

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -70,7 +71,7 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 	check(born, p.Fields[born] == c.Born)
 	check(bloodGroup, blood.SameGroup(p.Fields[bloodGroup], c.BloodGroup))
 	for _, listed := range p.allergies() {
-		if !slices.ContainsFunc(c.Allergies, func(a clinic.Allergy) bool { return words.Fold(a.Substance) == words.Fold(listed.Substance) }) {
+		if !slices.ContainsFunc(c.Allergies, func(a drugs.Allergy) bool { return words.Fold(a.Substance) == words.Fold(listed.Substance) }) {
 			found = append(found, "allergy to "+listed.Substance)
 		}
 	}
@@ -78,6 +79,6 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 }
 
 // allergies are a row's, as its chart would have them.
-func (p *Patient) allergies() []clinic.Allergy {
-	return clinic.AllergiesOf(record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindRegister, Body: p.writes()[0].Body}}))
+func (p *Patient) allergies() []drugs.Allergy {
+	return drugs.Allergies(record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindRegister, Body: p.writes()[0].Body}}))
 }

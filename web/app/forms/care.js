@@ -45,6 +45,7 @@ export function vitalsForm(chart) {
     pair(number("systolic", "BP systolic"), number("diastolic", "BP diastolic")),
     pair(number("spo2", "SpO₂ %"), number("temp", "Temperature °C")),
     pair(number("gcs", "GCS (3 to 15)"), number("pain", "Pain (0 to 10)")),
+    number("weight", "Weight, kg"),
   ];
   return chartForm(chart, { title: "Vitals", kind: "vitals", fields, prepare });
 }

@@ -1,34 +1,98 @@
 // Forms for drug orders and doses.
-import { h } from "../../common/dom.js";
-import { orderText, orderTimes } from "../words.js";
-import { choice, number, required, text } from "./fields.js";
+import { fill, h } from "../../common/dom.js";
+import { orderTimes } from "../drug-words.js";
+import { call } from "../engine.js";
+import { siteNow } from "../time.js";
+import { capital } from "../words.js";
+import { choice, moment, number, required, text, tick } from "./fields.js";
 import { chartForm } from "./form.js";
 /** @import { Body, Chart, Order } from "../types.js" */
 
-/**
- * It offers the names of the open orders, since a dose counts against the order of the same name.
- * @param {Chart} chart
- */
-const drugFields = ({ orders }) => [
-  text("drug", "Drug", { ...required, list: "ordered" }),
-  h(
-    "datalist",
-    { id: "ordered" },
-    orders.map((order) => h("option", { value: order.drug })),
-  ),
-  text("dose", "Amount, with its unit", required),
-  choice("route", "Route", ["IV", "IM", "oral", "other"]),
-];
+const routes = ["IV", "IM", "SC", "IO", "oral", "SL", "PR", "NG", "inhaled", "nasal", "topical", "eye", "ear", "other"];
+const amountLabel = "Amount, with its unit";
+const rateLabel = "Rate, such as 100 ml/h";
 
-/** @param {Order} order */
-const orderCard = (order) =>
-  h("p", { class: "card" }, h("strong", {}, orderText(order)), h("small", {}, orderTimes(order)));
+/**
+ * The drug and its route, above a note of what Record will and will not check.
+ * @param {Chart} chart
+ * @param {{ required: boolean }} route
+ */
+function drugFields({ allergies }, route) {
+  const names = h("datalist", { id: "drug-names" });
+  const coverage = h("div", { role: "status", class: "coverage" });
+  /** @param {string} selector */
+  const typed = (selector) => fields.querySelector(/** @type {"input"} */ (selector))?.value.trim() ?? "";
+  const oninput = async () => {
+    const drug = typed("input[name=drug]");
+    const notes = drug ? await call("drugCoverage", { drug, route: typed(":checked"), allergies }) : [];
+    fill(coverage, ...notes.map((note) => h("small", { class: "caution" }, note)));
+  };
+  void call("drugNames", {}).then((all) => fill(names, ...all.map((value) => h("option", { value }))));
+  const name = text("drug", "Drug", { ...required, list: names.id });
+  const fields = h("div", { oninput }, name, names, choice("route", "Route", routes, route));
+  return { fields, coverage };
+}
+
+/**
+ * Refuses a bare number, which could be mg or ml.
+ * @param {Body} body
+ */
+function requireUnits({ dose, rate, max_daily }) {
+  for (const amount of [dose, rate, max_daily].filter(Boolean).map(String)) {
+    if (!/\p{N}/u.test(amount) || !/\p{L}/u.test(amount))
+      throw new Error(`“${amount}” needs a number and a unit, such as 5 mg`);
+  }
+  if (rate && !/\/|\bper\b/.test(String(rate))) throw new Error(`“${rate}” needs a time, such as 100 ml/h`);
+}
+
+/**
+ * The fields of each shape of order.
+ * @returns {Record<string, Node[]>}
+ */
+function shapeFields() {
+  const amount = text("dose", amountLabel, required);
+  const start = moment("start", "From (empty for now)");
+  const end = moment("end", "Until (empty for no end)");
+  return {
+    once: [amount, start],
+    scheduled: [amount, number("every_h", "Every how many hours"), start, end],
+    as_needed: [
+      amount,
+      text("indication", "Needed for"),
+      number("min_every_h", "At least how many hours apart"),
+      text("max_daily", "Most in 24 hours, with its unit"),
+      start,
+      end,
+    ],
+    infusion: [text("rate", rateLabel, required), text("dose", "In the bag or syringe, with its unit"), start, end],
+  };
+}
+
+/** @param {Body} body */
+function prepareOrder(body) {
+  requireUnits(body);
+  const { shape, every_h, min_every_h, start, at, end } = body;
+  if (shape === "scheduled" && !(Number(every_h) > 0)) throw new Error("Say every how many hours");
+  if (shape === "as_needed" && !(Number(min_every_h) > 0)) throw new Error("Say at least how many hours apart");
+  if (end && Number(end) <= Number(start ?? at ?? siteNow())) throw new Error("It would end before it starts");
+  return { body };
+}
 
 /** @param {Chart} chart */
 export function orderForm(chart) {
-  const fields = [...drugFields(chart), number("every_h", "Every how many hours (empty for once)")];
-  return chartForm(chart, { title: "Drug order", kind: "drug_order", fields });
+  const shapes = shapeFields();
+  const ofShape = h("div");
+  const shape = choice("shape", "How is it given?", Object.keys(shapes), { required: true });
+  shape.addEventListener("input", ({ target }) =>
+    fill(ofShape, shapes[/** @type {HTMLInputElement} */ (target).value]),
+  );
+  const drug = drugFields(chart, { required: true });
+  const fields = [drug.fields, shape, ofShape, drug.coverage];
+  return chartForm(chart, { title: "Drug order", kind: "drug_order", fields, prepare: prepareOrder });
 }
+
+/** @param {Order} order */
+const orderCard = (order) => h("p", { class: "card" }, h("strong", {}, order.text), h("small", {}, orderTimes(order)));
 
 /**
  * @param {Chart} chart
@@ -44,24 +108,43 @@ export function stopForm(chart, order) {
 }
 
 /**
- * A dose of an order, or of any drug.
+ * What a dose's form asks before whether it was given.
+ * @param {Chart} chart
+ * @param {Order} [order]
+ */
+function doseFields(chart, order) {
+  if (order?.shape === "infusion")
+    return [orderCard(order), text("rate", rateLabel, { value: order.running_rate ?? order.rate })];
+  if (order) return [orderCard(order), text("dose", amountLabel, { value: order.dose })];
+  const drug = drugFields(chart, { required: false });
+  const extra = chart.orders.length > 0 && tick("extra", "An extra dose, under none of the orders");
+  return [drug.fields, text("dose", amountLabel, required), drug.coverage, extra];
+}
+
+/**
+ * A dose of an order, or of any drug. For an infusion it is a start, a new rate or a pause.
  * @param {Chart} chart
  * @param {Order} [order]
  */
 export function doseForm(chart, order) {
   const against = order && { drug: order.drug, route: order.route, order: order.id, due: order.due };
   /** @param {Body} filled */
-  const prepare = ({ outcome, ...body }) => {
+  const prepare = ({ outcome, extra, ...body }) => {
     const given = outcome === "given";
     if (!given && !body.reason) throw new Error("Say why it was not given");
-    if (given && !body.dose) throw new Error("Say how much was given");
+    if (given && !body.dose && !body.rate) throw new Error("Say how much was given");
     if (given && body.reason) throw new Error("There is a reason for not giving it, but it is marked as given");
-    return { body: { ...against, ...body, given } };
+    const asOrdered = order && (body.dose ?? body.rate) === (body.dose ? order.dose : order.rate);
+    if (!asOrdered) requireUnits(body);
+    return { body: { ...against, ...body, ...(extra && { order: "none" }), given } };
   };
+  const infusion = order?.shape === "infusion";
+  /** @param {string} outcome */
+  const say = (outcome) => (infusion ? (outcome === "given" ? "Running" : "Paused") : capital(outcome));
   const fields = [
-    order ? [orderCard(order), text("dose", "Amount, with its unit", { value: order.dose })] : drugFields(chart),
-    choice("outcome", "Was it given?", ["given", "not_given"], { chosen: "given" }),
+    doseFields(chart, order),
+    choice("outcome", infusion ? "Is it running?" : "Was it given?", ["given", "not_given"], { chosen: "given", say }),
     text("reason", "If not, why"),
   ];
-  return chartForm(chart, { title: "Dose", kind: "drug_dose", fields, prepare });
+  return chartForm(chart, { title: infusion ? "Infusion" : "Dose", kind: "drug_dose", fields, prepare });
 }

@@ -4,14 +4,16 @@ import { call } from "../engine.js";
 import { registerForm, registerUnknown } from "../forms/identity.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { bedOf, button, substances, triageTag } from "../parts.js";
-import { siteNow, when } from "../time.js";
+import { bedOf, button, section, substances, triageTag } from "../parts.js";
 import { count, dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
+import { dosesToSort, dueLines } from "./drugs.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Row, Summary } from "../types.js" */
+/** @import { Row } from "../types.js" */
 
 const rowsAtATime = 40;
+/** More would push the patients off the screen. Each row counts its own among its alerts. */
+const dosesAtATime = 2;
 
 /** @type {Record<string, string>} */
 const hazardNames = {
@@ -20,17 +22,6 @@ const hazardNames = {
   unfit: "unfit blood was given",
   unit: "a unit is recorded in another patient too",
 };
-
-/**
- * The doses that are due now or, if there are none, the next one.
- * @param {Summary} patient
- */
-function dueLine({ due = [] }) {
-  const late = due.filter((dose) => dose.at <= siteNow());
-  const doses = (late.length > 0 ? late : due.slice(0, 1)).map((dose) => `${dose.drug} ${when(dose.at)}`).join(", ");
-  if (late.length > 0) return h("small", { class: "caution" }, `Due: ${doses}`);
-  return due.length > 0 && h("small", {}, `Next: ${doses}`);
-}
 
 /**
  * @param {Row} patient
@@ -47,7 +38,7 @@ function row(patient, ward) {
       h("strong", {}, nameOf(patient)),
       h("small", {}, dotted(bedOf(patient, ward), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
-      dueLine(patient),
+      dueLines(patient),
       patient.hazards?.map((kind) => h("small", { class: "danger" }, `Hazard: ${hazardNames[kind] ?? kind}`)),
       patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
       patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
@@ -74,6 +65,12 @@ export function boardScreen(ward) {
         { class: "grid" },
         button("Register", () => open(registerForm(ward)), "primary"),
         button("Unknown patient", () => registerUnknown(ward)),
+      ),
+      section(
+        "Doses to sort",
+        patients
+          .flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key)))
+          .slice(0, dosesAtATime),
       ),
       h("h2", {}, count(patients.length, "patient")),
       notice,

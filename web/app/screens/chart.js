@@ -3,20 +3,20 @@ import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { transfusionForm } from "../forms/blood.js";
 import { allergyForm, noteForm, surgeryForm, triageForm, vitalsForm } from "../forms/care.js";
-import { doseForm, orderForm, stopForm } from "../forms/drugs.js";
+import { doseForm, orderForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
 import { photoForm } from "../forms/photo.js";
 import { open, refresh } from "../navigation.js";
-import { button, patientHeading, section } from "../parts.js";
-import { siteNow } from "../time.js";
-import { orderText, orderTimes, vitalsText } from "../words.js";
+import { button, patientHeading } from "../parts.js";
+import { vitalsText } from "../words.js";
+import { drugSection } from "./drugs.js";
 import { caveats, history, linesAtATime } from "./history.js";
 import { identityDoubts, unknownWristband } from "./identity.js";
 import { paperScreen } from "./paper.js";
 import { photoSection } from "./photos.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Chart, Order } from "../types.js" */
+/** @import { Chart } from "../types.js" */
 
 /** @returns {Record<string, (chart: Chart) => Screen>} */
 const actions = () => ({
@@ -35,27 +35,6 @@ const actions = () => ({
   Merge: mergeForm,
   Summary: (chart) => paperScreen(chart.key),
 });
-
-/**
- * @param {Chart} chart
- * @param {Order} order
- */
-function orderRow(chart, order) {
-  const due = order.due_at === undefined || order.due_at <= siteNow(); // one with no time may be
-  return h(
-    "div",
-    { class: "card split" },
-    h("div", {}, h("strong", {}, orderText(order)), h("small", { class: due && "caution" }, orderTimes(order))),
-    button("Stop", () => open(stopForm(chart, order)), "quiet"),
-    button("Give", () => open(doseForm(chart, order)), "primary"),
-  );
-}
-
-/**
- * @param {Order} a
- * @param {Order} b
- */
-const soonestFirst = (a, b) => (a.due_at ?? 0) - (b.due_at ?? 0);
 
 /**
  * @param {string} key
@@ -80,10 +59,7 @@ export function chartScreen(key) {
       keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
       complaint && h("p", {}, complaint),
       chart.signs.length > 0 && h("p", {}, vitalsText(chart)),
-      section(
-        "Drugs",
-        chart.orders.toSorted(soonestFirst).map((order) => orderRow(chart, order)),
-      ),
+      drugSection(chart),
       h("div", { class: "grid three" }, buttons),
       await photoSection(chart),
       ...history(chart, query),

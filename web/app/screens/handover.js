@@ -5,17 +5,8 @@ import { listStanding } from "../lacks.js";
 import { printAfresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
-import {
-  alertText,
-  count,
-  dotted,
-  nameOf,
-  orderText,
-  orderTimes,
-  standingAlerts,
-  vitalsText,
-  wardName,
-} from "../words.js";
+import { alertText, count, dotted, nameOf, standingAlerts, vitalsText, wardName } from "../words.js";
+import { orderLines } from "./drugs.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
 
@@ -49,7 +40,7 @@ function row(chart, ward) {
     h(
       "td",
       {},
-      orders.map((order) => h("p", {}, orderText(order), h("small", {}, orderTimes(order)))),
+      orders.map((order) => h("p", {}, orderLines(order))),
     ),
     h(
       "td",

@@ -4,7 +4,8 @@ import { call } from "../engine.js";
 import { printAfresh } from "../navigation.js";
 import { button, section } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
-import { alertText, capital, count, dotted, nameOf, orderText, standingAlerts, wardName } from "../words.js";
+import { alertText, capital, count, dotted, nameOf, standingAlerts, wardName } from "../words.js";
+import { orderLines } from "./drugs.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
 /** @import { Course, Dated, Order, Paper } from "../types.js" */
@@ -29,18 +30,7 @@ const courseEntry = ({ doses, first, last }) =>
   );
 
 /** @param {Order} order */
-function orderEntry(order) {
-  const { on_hold, last_dose, withheld, due_at, unread_every, doses_unknown } = order;
-  const times = dotted(
-    on_hold && "On hold",
-    last_dose ? `Last given ${dated(last_dose)}` : !doses_unknown && "Not given yet",
-    doses_unknown && "Its doses may have been lost",
-    withheld && dotted(`withheld ${dated(withheld.at)}`, withheld.reason),
-    due_at && `next due ${dated(due_at)}`,
-    unread_every && `to repeat “${unread_every}”`,
-  );
-  return line(h("strong", {}, orderText(order)), h("small", {}, times));
-}
+const orderEntry = (order) => line(orderLines(order, dated));
 
 /** @param {Paper} paper */
 function titleOf({ discharged }) {
@@ -80,7 +70,7 @@ function identity(paper) {
     line(dotted(triage.category && `Triage ${triage.category}${triage.disputed ? " (disputed)" : ""}`, group)),
     listed.length > 0
       ? h("p", { class: "allergies" }, `Allergic to ${listed.join(", ")}`)
-      : line("No allergy is recorded. Ask the patient."),
+      : line(paper.no_known_allergies ? "No known allergies." : "No allergy is recorded. Ask the patient."),
   );
 }
 
@@ -127,7 +117,10 @@ export function paperScreen(key) {
         section("Stay", stay(paper)),
         section("Operations", paper.operations.map(entry)),
         section("Blood given", paper.blood.map(entry)),
-        section("Open drug orders", paper.orders.map(orderEntry)),
+        section(
+          paper.discharged ? "Drug orders that were open when the stay ended" : "Open drug orders",
+          paper.orders.map(orderEntry),
+        ),
         section("Drugs given: the last dose of each", paper.courses.map(courseEntry)),
         section("Latest vital signs", signs(paper)),
         section(notes, paper.notes.map(entry)),

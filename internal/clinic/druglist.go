@@ -1,0 +1,40 @@
+package clinic
+
+import (
+	"cmp"
+
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
+)
+
+// drugList folds the patient's orders, doses and allergies.
+func (p person) drugList() *drugs.List {
+	w := p.passage()
+	last := p.ending(nil)
+	if last != nil && p.mayBeSeveral() {
+		last = nil
+	}
+	return drugs.Fold(drugs.Chart{
+		Site: p.family.site, History: p.History, Chains: p.family.chains, Knowledge: w.Knowledge, Describe: Describe,
+		StayEnd: func(r *record.Record) *record.Record { return cmp.Or(w.endOf(r), last) },
+		Unfiled: func(*record.Record) bool { return false },
+	}, p.family.drugTable)
+}
+
+// Doubt withdraws what the chart says is due, wherever its holder may lack a dose. It is for a reader who learns what
+// may be missing only after folding.
+func (p *Patient) Doubt(d record.Doubt) {
+	p.Orders = drugs.Doubted(p.Orders, d)
+	p.Brief = p.WithOrders(p.Orders)
+}
+
+// weight gives the patient's latest weight in this stay, in kg, or zero.
+func (p person) weight() (kg float64) {
+	for _, sign := range signs(p.passage().InCareOrder(p.ofThisStay(p.Of(record.KindVitals)))) {
+		if sign.Name == "weight" && !sign.Unlikely {
+			kg, _ = words.ParseNumber(sign.Value)
+		}
+	}
+	return kg
+}

@@ -1,0 +1,85 @@
+package drugs
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lifeboat/internal/clinic/words"
+)
+
+// An amount is a quantity in a standard unit: mg, ml, units, or else the unit as it was written.
+// The zero value is an amount that could not be read.
+type amount struct {
+	value float64
+	unit  string
+}
+
+// units gives the size of each unit, by its name in the singular.
+var units = map[string]amount{
+	"g": {1000, "mg"}, "gm": {1000, "mg"}, "gram": {1000, "mg"}, "gramme": {1000, "mg"}, "mg": {1, "mg"}, "milligram": {1, "mg"},
+	"mcg": {.001, "mg"}, "ug": {.001, "mg"}, "\u00b5g": {.001, "mg"}, "\u03bcg": {.001, "mg"}, "microgram": {.001, "mg"},
+	"l": {1000, "ml"}, "litre": {1000, "ml"}, "liter": {1000, "ml"}, "ml": {1, "ml"}, "cc": {1, "ml"},
+	"unit": {1, "units"}, "u": {1, "units"}, "iu": {1, "units"}, "mmol": {1, "mmol"},
+	"tablet": {1, "tablets"}, "tab": {1, "tablets"}, "puff": {1, "puffs"}, "drop": {1, "drops"},
+}
+
+func singular(unit string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(unit), "."), "s")
+}
+
+func parseAmount(written string) amount {
+	value, unit, ok := words.Amount(written)
+	if !ok || unit == "" {
+		return amount{}
+	}
+	if size, known := units[singular(unit)]; known {
+		return amount{value * size.value, size.unit}
+	}
+	return amount{value, singular(unit)}
+}
+
+// hasAmount reports whether some text has a number with a unit in it.
+func hasAmount(text string) bool {
+	const digits = "0123456789"
+	isUnit := func(word string) bool { return units[singular(strings.TrimLeft(word, digits))] != amount{} }
+	return strings.ContainsAny(text, digits) && slices.ContainsFunc(strings.FieldsFunc(text, isSeparator), isUnit)
+}
+
+// isRate reports whether an amount is one for each hour or minute, such as "100 ml/h".
+func isRate(written string) bool {
+	i := strings.LastIndexByte(written, '/')
+	return i > 0 && slices.Contains([]string{"h", "hr", "hour", "min", "minute"}, singular(strings.TrimSpace(written[i+1:])))
+}
+
+func (a amount) comparableTo(b amount) bool { return a.unit != "" && a.unit == b.unit }
+
+// exceeds allows for the rounding of fractions such as 0.1.
+func (a amount) exceeds(b amount) bool { return a.comparableTo(b) && a.value > b.value*(1+1e-9) }
+
+func (a amount) String() string {
+	return strconv.FormatFloat(math.Round(a.value*1e6)/1e6, 'f', -1, 64) + " " + a.unit
+}
+
+// An agreement says whether two written values mean the same. A value that is left out agrees with any.
+type agreement int
+
+const (
+	differ agreement = iota
+	mayAgree
+	agree
+)
+
+func compareAmounts(a, b string) agreement {
+	if a == "" || b == "" || strings.EqualFold(a, b) {
+		return agree
+	}
+	switch first, second := parseAmount(a), parseAmount(b); {
+	case !first.comparableTo(second):
+		return mayAgree
+	case first.exceeds(second) || second.exceeds(first):
+		return differ
+	}
+	return agree
+}

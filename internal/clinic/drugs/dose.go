@@ -1,0 +1,76 @@
+package drugs
+
+import (
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/event"
+)
+
+// NoOrder is what a dose, or a filing, gives as its order to say that the dose is under none.
+const NoOrder = "none"
+
+// NamesOrder reports whether a dose's order field is understood.
+func NamesOrder(v gjson.Result) bool {
+	_, isID := record.RefOf(v)
+	return isID || v.Str == NoOrder
+}
+
+// A Dose is a drug that was given or withheld. For an infusion, giving starts it or changes its rate, and withholding pauses it.
+type Dose struct {
+	ID      event.ID   `json:"id"`
+	Order   event.ID   `json:"order,omitzero"`     // the order that it names, or that it was filed under
+	CouldBe []event.ID `json:"could_be,omitempty"` // the orders that it may be under, while it is unfiled
+	Drug    string     `json:"drug"`
+	Dose    string     `json:"dose,omitempty"`
+	Route   string     `json:"route,omitempty"`
+	Rate    string     `json:"rate,omitempty"`
+	Given   bool       `json:"given"`
+	Reason  string     `json:"reason,omitempty"` // why it was not given
+	At      int64      `json:"at"`
+}
+
+// ReadDose reads a dose's record, in Lifeboat's fields or as a FHIR MedicationAdministration.
+func ReadDose(r *record.Record) Dose {
+	d := Dose{ID: r.ID, Order: OrderOf(r), Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Given: Given(r), At: r.At()}
+	if !d.Given {
+		d.Reason = r.Field("reason")
+	}
+	if GivenAhead(r) {
+		d.At = r.Written()
+	}
+	return d
+}
+
+// Given reports whether a dose was given, as it was unless it says otherwise.
+func Given(r *record.Record) bool { return r.Field("given") != "false" && !r.NotDone() }
+
+// GivenAhead reports whether a dose says that it was given well after it was recorded. That must be a slip, so the
+// dose counts from its writing. A dose can be withheld beforehand.
+func GivenAhead(r *record.Record) bool {
+	return r.Kind == record.KindDose && r.DatedAhead() && Given(r)
+}
+
+// DoseInWords gives words such as "morphine 5 mg IV".
+func DoseInWords(r *record.Record) string {
+	dose, rate := AmountOf(r), RateOf(r)
+	if rate == dose {
+		rate = ""
+	}
+	return words.Joined(" ", DrugOf(r), dose, RouteOf(r), words.Labelled("at", rate))
+}
+
+// DescribeDose puts a dose's record in one line.
+func DescribeDose(r *record.Record) string {
+	title, remark := "Given", ""
+	switch status := r.Field("status"); {
+	case r.EnteredInError():
+		title = "Entered in error"
+	case !Given(r):
+		title, remark = "Not given", r.Field("reason")
+	case status != "completed" && r.Field("resourceType") != "":
+		remark = status
+	}
+	return words.Joined(": ", title, words.Joined(" ", DoseInWords(r), words.Bracketed(remark)))
+}

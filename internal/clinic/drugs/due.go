@@ -1,0 +1,144 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"lifeboat/internal/clinic/record"
+)
+
+// The answers to whether an order has a dose due.
+const (
+	DueYes     = "yes"
+	DueNo      = "no"
+	DueUnknown = "unknown"
+)
+
+// A Counted is a dose that counts towards a daily maximum, in that maximum's standard unit.
+type Counted struct {
+	At     int64   `json:"at"`
+	Amount float64 `json:"amount"`
+	Unit   string  `json:"unit"` // empty if the dose's amount could not be compared with the maximum
+}
+
+// schedule works out what has become of an order, and when it is next due, from the records that are here.
+func (l *List) schedule(o *order) {
+	for _, d := range o.doses {
+		o.take(d)
+	}
+	ofDrug := l.given[o.drugKey]
+	o.LastDose = o.ownDose
+	if len(ofDrug) > 0 {
+		o.LastDose = ofDrug[len(ofDrug)-1].At
+	}
+	var next int64
+	switch o.Shape {
+	case Once, Infusion:
+		if len(o.doses) == 0 {
+			next = o.StartsAt
+		}
+	case Scheduled:
+		next = o.nextOfCourse(ofDrug)
+	case AsNeeded:
+		if o.LastDose != 0 && o.MinEveryH > 0 {
+			o.NotBefore = o.LastDose + o.interval()
+		}
+	}
+	if o.EndsAt != 0 && next >= o.EndsAt {
+		o.Completed = true
+	}
+	if o.Completed && o.Lapsed { // it was carried out before its stay ended
+		o.Stopped, o.Lapsed = false, false
+	}
+	if !o.Open() {
+		o.RunningSince, o.RunningRate, o.NotBefore = 0, "", 0
+		return
+	}
+	o.countTowardsMaximum(ofDrug)
+	if next != 0 && !o.OnHold {
+		o.DueState, o.DueAt = DueYes, next
+	}
+}
+
+// take moves an order on past its next dose in time.
+func (o *order) take(d *dose) {
+	if slot, err := strconv.Atoi(d.record.Field("due")); err == nil {
+		o.Due = max(o.Due, slot+1)
+	} else {
+		o.Due++
+	}
+	switch {
+	case d.Given:
+		o.ownDose, o.Withheld = d.At, nil
+		if o.Shape == Infusion {
+			o.RunningSince, o.RunningRate = cmp.Or(o.RunningSince, d.At), cmp.Or(d.Rate, o.RunningRate, o.Rate)
+		}
+	case !o.Completed:
+		o.Withheld, o.RunningSince, o.RunningRate = &d.Dose, 0, ""
+	}
+}
+
+// nextOfCourse gives the time of a scheduled order's next dose, which is one interval after the last that counts.
+func (o *order) nextOfCourse(ofDrug []*dose) int64 {
+	next := o.StartsAt
+	if o.ownDose != 0 {
+		next = max(next, o.ownDose+o.interval())
+	}
+	for _, d := range slices.Backward(record.Tail(ofDrug, record.LeastReach)) {
+		if o.waitsAfter(d) {
+			next = max(next, d.At+o.interval())
+			break
+		}
+	}
+	for _, d := range o.doses {
+		// A dose that is withheld beforehand counts only once it is the next, since those before it are still wanted.
+		if !d.Given && (!d.record.DatedAhead() || d.At <= next+o.interval()/2) {
+			next = max(next, d.At+o.interval())
+		}
+	}
+	return next
+}
+
+// waitsAfter reports whether a course must wait for its interval after a dose of its drug. A dose of an order that runs
+// beside it, such as a top-up or an evening's other amount, does not delay it.
+func (o *order) waitsAfter(d *dose) bool {
+	replaced := d.order != nil && (d.order.Stopped || d.order.record.Struck || d.order.EndsAt != 0 && d.order.EndsAt <= o.StartsAt)
+	sameRoute := compareRoutes(d.asOrdered().Route, o.Route) == agree
+	switch {
+	case d.At <= o.Time:
+		return sameRoute || replaced // a drug is often switched from one route to another
+	case d.order == nil:
+		return sameRoute && !d.isExtra()
+	}
+	return sameRoute && (replaced || o.sameRegimen(&d.order.Prescription))
+}
+
+// isExtra reports whether staff have said that the dose is under no order.
+func (d *dose) isExtra() bool { return d.named && d.Order == (Dose{}).Order }
+
+// countTowardsMaximum lists the drug's doses in the 24 hours up to its last. If one more of an as-needed order would
+// pass the daily maximum, that must wait until enough of them are a day old.
+func (o *order) countTowardsMaximum(ofDrug []*dose) {
+	most := parseAmount(o.MaxDaily)
+	if most.unit == "" {
+		return
+	}
+	total := amount{unit: most.unit}
+	if next := parseAmount(o.Dose); next.comparableTo(most) {
+		total = next
+	}
+	for _, d := range slices.Backward(record.Tail(ofDrug, 4*record.LeastReach)) {
+		if d.At <= o.LastDose-day {
+			break
+		}
+		given := parseAmount(d.asOrdered().Dose)
+		if !given.comparableTo(most) {
+			given = amount{}
+		}
+		o.RecentDoses = append(o.RecentDoses, Counted{At: d.At, Amount: given.value, Unit: given.unit})
+		if total.value += given.value; total.exceeds(most) && o.Shape == AsNeeded {
+			o.NotBefore = max(o.NotBefore, d.At+day)
+		}
+	}
+}

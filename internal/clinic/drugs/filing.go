@@ -1,0 +1,158 @@
+package drugs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// fileDoses puts each dose under its order, earliest first, since a dose that completes an order closes it to later ones.
+func (l *List) fileDoses() {
+	filed := l.filings()
+	lastUnnamed := map[string]int64{}
+	similar := map[*name][]*order{}
+	for _, d := range l.doses {
+		if id, found := filed[d.ID]; found && !d.named {
+			d.Order, d.named = id, true
+		}
+		candidates := l.findOrder(d, similar)
+		for _, o := range candidates {
+			d.CouldBe = append(d.CouldBe, o.ID)
+			o.unfiled = append(o.unfiled, d)
+		}
+		if o := d.order; o != nil {
+			o.doses = append(o.doses, d)
+			o.Completed = o.Completed || d.Given && o.Shape == Once
+			o.hasUnnamed = o.hasUnnamed || !d.named
+		}
+		if !d.named {
+			lastUnnamed[d.name.key] = d.At
+		}
+		for _, key := range d.drugKeys() {
+			if d.Given && key != "" {
+				l.given[key] = append(l.given[key], d)
+			}
+		}
+	}
+	for _, o := range l.orders {
+		o.lastUnnamed = lastUnnamed[o.drugKey]
+	}
+}
+
+// Filed gives the order of each dose whose own record does not name it.
+func (l *List) Filed() map[event.ID]event.ID {
+	filed := map[event.ID]event.ID{}
+	for _, d := range l.doses {
+		if d.Order != OrderOf(d.record) {
+			filed[d.ID] = d.Order
+		}
+	}
+	return filed
+}
+
+// drugKeys gives the drugs that a dose counts as: its order's, and the one that it names if that is another.
+func (d *dose) drugKeys() []string {
+	if d.order != nil && d.order.drugKey != d.name.key {
+		return []string{d.order.drugKey, d.name.key}
+	}
+	return []string{d.name.key}
+}
+
+// filings gives the order that staff have filed each dose under, which is zero for none. Where two people filed one dose
+// differently, each unaware of the other, it stays unfiled.
+func (l *List) filings() map[event.ID]event.ID {
+	byDose := map[event.ID]record.History{}
+	for _, r := range l.chart.History.Of(record.KindFiling) {
+		if r.Field("order") == NoOrder || r.Ref("order") != (event.ID{}) {
+			for _, id := range r.MovedRecords() {
+				byDose[id] = append(byDose[id], r)
+			}
+		}
+	}
+	filed := map[event.ID]event.ID{}
+	for id, all := range byDose {
+		current := l.chart.Knowledge.Unreplaced(all)
+		if len(current) > 0 && !current.Differ(func(r *record.Record) string { return r.Field("order") }) {
+			filed[id] = current[0].Ref("order")
+		}
+	}
+	return filed
+}
+
+// findOrder gives a dose its order. If the dose names none, that is the one order which fits it best. If it cannot tell,
+// it leaves the dose unfiled and returns the candidates. It remembers in similar which orders have a name like each drug's.
+func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*order) {
+	d.order = l.byID[d.Order]
+	d.name = l.table.drug(d.asOrdered().Drug)
+	if d.named || d.name.key == "" {
+		return nil
+	}
+	if _, known := similar[d.name]; !known {
+		similar[d.name] = l.ordersLike(d.name)
+	}
+	// A very long chart is searched only near the dose's time.
+	orders, reach := similar[d.name], record.Reach(len(l.doses))
+	next, _ := slices.BinarySearchFunc(orders, d.At, func(o *order, at int64) int { return cmp.Compare(o.Time, at) })
+	best := nearFit
+	for _, o := range orders[max(next-reach, 0):min(next+reach, len(orders))] {
+		switch quality := fitOf(d, o); {
+		case quality > best:
+			best, candidates = quality, append(candidates[:0], o)
+		case quality == best:
+			candidates = append(candidates, o)
+		}
+	}
+	// Between orders that say the same, it does not matter which has the dose.
+	if best == nearFit || slices.ContainsFunc(candidates[1:], func(o *order) bool { return !o.sameRegimen(&candidates[0].Prescription) }) {
+		return record.Tail(candidates, record.LeastReach)
+	}
+	d.order, d.Order = candidates[0], candidates[0].ID
+	return nil
+}
+
+// ordersLike gives the orders of a drug, and of any drug whose name includes or is part of its name, in order of time.
+func (l *List) ordersLike(drug *name) []*order {
+	found := slices.Clone(l.byDrug[drug.key])
+	if len(l.byDrug) <= record.Reach(len(l.doses)) {
+		for orders := range maps.Values(l.byDrug) {
+			if other := orders[0].name; drug.mayBe(other) {
+				found = append(found, orders...)
+			}
+		}
+	}
+	slices.SortFunc(found, func(a, b *order) int { return cmp.Or(cmp.Compare(a.Time, b.Time), byWriting(a.record, b.record)) })
+	return found
+}
+
+// A fit says how well a dose that names no order suits one.
+type fit int
+
+const (
+	noFit       fit = iota
+	nearFit         // it could be that order's, but only staff can say
+	otherAmount     // it is a dose of that repeating order, of another amount than was ordered
+	exactFit
+)
+
+func fitOf(d *dose, o *order) fit {
+	ended := o.Completed || o.Stopped && o.stoppedAt <= d.At || o.EndsAt != 0 && o.EndsAt+o.interval() <= d.At
+	if ended || o.Time >= d.At+minute {
+		return noFit
+	}
+	route := compareRoutes(d.Route, o.Route)
+	outsidePeriod := o.StartsAt > d.At+max(o.interval()/2, onTime) || o.EndsAt != 0 && o.EndsAt <= d.At
+	switch {
+	case route == differ:
+		return noFit
+	case route == mayAgree || outsidePeriod || d.name.key != o.drugKey || (d.Rate != "") != (o.Rate != ""):
+		return nearFit
+	case compareAmounts(d.Dose.Dose, o.Dose) == agree:
+		return exactFit
+	case o.Shape == Once:
+		return nearFit
+	}
+	return otherAmount
+}

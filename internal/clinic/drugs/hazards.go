@@ -1,0 +1,79 @@
+package drugs
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
+)
+
+// allergiesTo gives the allergies that a drug matches. Once a chart has had too many comparisons it gives no more, and
+// the chart is marked as too large.
+func (l *List) allergiesTo(drug *name) []allergy {
+	const mostComparisons, wordsInOne, mostMatches = 20_000, 32, 8
+	found, known := l.matches[drug]
+	if known {
+		return found
+	}
+	for _, a := range l.allergies {
+		if l.compared += 1 + (len(drug.words)+len(a.name.words))/wordsInOne; l.compared > mostComparisons {
+			l.overflow = true
+			break
+		}
+		if _, harmful := harms(drug, a.name); harmful {
+			found = append(found, a)
+		}
+	}
+	l.matches[drug] = record.Tail(found, mostMatches)
+	return l.matches[drug]
+}
+
+// markAllergies marks each order that matches an allergy. A lapsed one is marked too, since it leaves on the patient's summary.
+func (l *List) markAllergies() {
+	for _, o := range l.orders {
+		if !o.Open() && !o.Lapsed {
+			continue
+		}
+		var substances []string
+		for _, a := range l.allergiesTo(o.name) {
+			substances = append(substances, a.Substance)
+		}
+		slices.Sort(substances)
+		o.Allergy = words.Joined(", ", slices.Compact(substances)...)
+	}
+}
+
+// raiseHazards raises each open order that matches an allergy, and the last dose of each drug that does. A dose's hazard
+// goes by its order, so that one decision covers the order and all its doses.
+func (l *List) raiseHazards(in *record.Inbox) {
+	raised := map[[2]*record.Record]bool{}
+	raise := func(a allergy, r *record.Record, headline string) {
+		if pair := [2]*record.Record{a.record, r}; !raised[pair] {
+			raised[pair] = true
+			in.RaiseHazard(record.AlertAllergy, headline, pair[:], l.chart.Describe)
+		}
+	}
+	for _, o := range l.orders {
+		if o.Open() {
+			for _, a := range l.allergiesTo(o.name) {
+				raise(a, o.record, "An open order matches an allergy. Stop it, or record a decision")
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(l.given)) {
+		last := record.Tail(l.given[key], 1)[0]
+		cause := last.record
+		if last.order != nil && last.order.drugKey == last.name.key {
+			cause = last.order.record
+		}
+		for _, a := range l.allergiesTo(last.name) {
+			// Whoever records an allergy with the dose before them knows of both: often that dose is how it was found.
+			// Outside systems pass for one author, and are shown no chart.
+			if a.record.ByOutsider() || !l.chart.Knowledge.WroteAfter(a.record, last.record) {
+				raise(a, cause, "A drug that was given matches an allergy. Check the patient for a reaction")
+			}
+		}
+	}
+	in.CutShort = in.CutShort || l.overflow
+}

@@ -1,0 +1,108 @@
+package drugs
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/clinic/words"
+)
+
+// A limit is a maximum dose.
+type limit struct {
+	most         amount
+	perKg, daily bool
+	route        string // empty for any
+	source       string // whose maximum it is, and how it was written
+}
+
+// parseLimit reads one of a site's maximums, such as "10 mg", "0.2 mg/kg IV" or "4 g/day".
+func parseLimit(written string) (limit, error) {
+	l := limit{source: "the site's maximum of " + written}
+	rest := strings.ToLower(written)
+	if i := strings.LastIndexByte(rest, ' '); i > 0 && routeCodes[rest[i+1:]] != "" {
+		l.route, rest = routeCodes[rest[i+1:]], strings.TrimSpace(rest[:i])
+	}
+	rest, l.daily = strings.CutSuffix(rest, "/day")
+	rest, l.perKg = strings.CutSuffix(rest, "/kg")
+	if doubt := words.Ambiguity(rest); doubt != "" {
+		return l, fmt.Errorf("%s: write one of those", doubt)
+	}
+	if l.most = parseAmount(rest); l.most.value <= 0 || units[singular(l.most.unit)] == (amount{}) {
+		return l, fmt.Errorf("“%s” is not a maximum, such as “10 mg”, “0.2 mg/kg”, “4 g/day” or “5 mg IV”", written)
+	}
+	return l, nil
+}
+
+// limitsOf gives the site's maximums for a drug by a route. If the route is not known, they all hold.
+func (t *Table) limitsOf(drug *name, route string) []limit {
+	return slices.DeleteFunc(slices.Clone(t.limits[drug.key]), func(l limit) bool { return compareRoutes(l.route, route) == differ })
+}
+
+// check compares an amount with the limit, for a patient of a weight in kg, which is zero if it is not known.
+// It gives a warning if the amount is over the limit or could not be compared with it.
+func (l limit) check(given amount, kg float64) string {
+	most, weight := l.most, ""
+	if l.perKg {
+		most.value *= kg
+		weight = fmt.Sprintf(", which is %s at %v kg", most, kg)
+	}
+	switch {
+	case l.perKg && kg <= 0:
+		return "No weight is recorded, so this was not checked against " + l.source + "."
+	case !given.comparableTo(most):
+		return "An amount is not in " + most.unit + ", so this was not checked against " + l.source + "."
+	case !given.exceeds(most):
+		return ""
+	case l.daily:
+		return "This makes " + given.String() + " in 24 hours. That is over " + l.source + weight + "."
+	}
+	return given.String() + " is over " + l.source + weight + "."
+}
+
+// busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, by a route or by any.
+// It is the zero amount if the doses cannot be added up.
+func (l *List) busiestDay(d *dose, route string) amount {
+	own := parseAmount(d.asOrdered().Dose)
+	var near []Counted
+	for _, other := range l.given[d.name.key] {
+		full := other.asOrdered()
+		if max(d.At-other.At, other.At-d.At) >= day || compareRoutes(route, full.Route) == differ {
+			continue
+		}
+		given := parseAmount(full.Dose)
+		if !given.comparableTo(own) {
+			return amount{}
+		}
+		near = append(near, Counted{At: other.At, Amount: given.value})
+	}
+	var sum, most float64
+	first := 0
+	for _, last := range near { // a dose from paper may have later ones
+		for sum += last.Amount; near[first].At <= last.At-day; first++ {
+			sum -= near[first].Amount
+		}
+		most = max(most, sum)
+	}
+	return amount{own.value + most, own.unit}
+}
+
+// Coverage says what a form can check of a drug, and what it cannot, so that silence is not taken for safety.
+func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []string) {
+	name := t.drug(drug)
+	if !name.listed {
+		return []string{"“" + drug + "” is not in the site's table of drugs. Its amount is not checked, and an allergy to it may be missed."}
+	}
+	for _, l := range t.limitsOf(name, route) {
+		notes = append(notes, "Checked against "+l.source+".")
+	}
+	if len(notes) == 0 {
+		notes = append(notes, "The site has set no maximum dose for "+words.Joined(" ", drug, route)+", so nothing checks that the amount is safe.")
+	}
+	for _, a := range allergies {
+		if substance := t.name(a.Substance); !substance.listed && len(substance.classes) == 0 {
+			notes = append(notes, "The allergy to “"+a.Substance+"” is not in the table, so it is compared only by its spelling.")
+		}
+	}
+	return notes
+}

@@ -1,0 +1,230 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// A Chart is what the drug list needs to know of one patient.
+type Chart struct {
+	Site      record.Site
+	History   record.History
+	Chains    []event.Entity // the wristbands whose records were read
+	Knowledge record.Knowledge
+	// StayEnd gives the discharge or the death that ended a record's stay, or nil while that stay lasts.
+	StayEnd func(*record.Record) *record.Record
+	// Unfiled reports whether staff have yet to say which stay a record is in.
+	Unfiled func(*record.Record) bool
+	// Describe puts a record in one line.
+	Describe func(*record.Record) string
+}
+
+// A List is a patient's orders, doses and allergies, with each dose filed under its order.
+type List struct {
+	chart     Chart
+	table     *Table
+	orders    []*order // in the order of their writing
+	doses     []*dose  // in the order of their giving
+	allergies []allergy
+	denied    bool                // a record says that the patient has no known allergy
+	byID      map[event.ID]*order // struck orders too, since a dose may name one
+	byDrug    map[string][]*order
+	given     map[string][]*dose  // by drug
+	matches   map[*name][]allergy // the allergies that each drug matches, once compared
+	compared  int
+	overflow  bool // there were too many drugs and allergies to compare them all
+}
+
+// An order is an Order with its records.
+type order struct {
+	Order
+	record  *record.Record
+	name    *name
+	doses   []*dose
+	unfiled []*dose // those that may be its own
+}
+
+// A dose is a Dose with its record and its order.
+type dose struct {
+	Dose
+	record *record.Record
+	name   *name  // of its drug or, if it gives none, its order's
+	order  *order // nil if it has none on this chart
+	named  bool   // staff have said which order it is under, or that it is under none
+}
+
+// An allergy is an Allergy with its record.
+type allergy struct {
+	Allergy
+	record *record.Record
+	name   *name
+}
+
+// Fold works out a patient's drug list.
+func Fold(c Chart, table *Table) *List {
+	l := &List{chart: c, table: table, byID: map[event.ID]*order{}, given: map[string][]*dose{}, matches: map[*name][]allergy{}}
+	l.readAllergies()
+	l.readOrders()
+	l.endOrders()
+	l.readDoses()
+	l.fileDoses()
+	for _, o := range l.orders {
+		l.schedule(o)
+	}
+	l.markUnknown()
+	l.markAllergies()
+	return l
+}
+
+// byWriting orders records in a way that does not depend on their stamps.
+func byWriting(a, b *record.Record) int {
+	return cmp.Or(cmp.Compare(a.Written(), b.Written()), a.ID.Compare(b.ID))
+}
+
+func (l *List) readAllergies() {
+	for _, r := range slices.SortedFunc(slices.Values(l.chart.History.Of(record.KindAllergy, record.KindRegister)), byWriting) {
+		for _, a := range statements(r) {
+			if a.IsDenial() {
+				l.denied = true
+			} else {
+				l.allergies = append(l.allergies, allergy{a, r, l.table.name(a.Substance)})
+			}
+		}
+	}
+}
+
+func (l *List) newOrder(r *record.Record) *order {
+	o := &order{record: r}
+	r.Closely(func() { o.Prescription = ReadOrder(r) })
+	o.name = l.table.drug(o.Drug)
+	o.Text, o.Unchecked, o.drugKey = o.inWords(), !o.name.listed, o.name.key
+	o.Due, o.DueState = 1, DueNo
+	o.earliest = min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, r.At()))
+	return o
+}
+
+func (l *List) readOrders() {
+	for _, r := range l.chart.History {
+		if r.Kind == record.KindOrder && !r.Missing && !r.Stops() {
+			l.byID[r.ID] = l.newOrder(r)
+			if !r.Struck {
+				l.orders = append(l.orders, l.byID[r.ID])
+			}
+		}
+	}
+	slices.SortFunc(l.orders, func(a, b *order) int { return byWriting(a.record, b.record) })
+	l.byDrug = map[string][]*order{}
+	for _, o := range l.orders {
+		l.byDrug[o.drugKey] = append(l.byDrug[o.drugKey], o)
+	}
+}
+
+// endOrders applies the stops, and ends each order with its stay. A stop that is dated ahead gives its order an end.
+func (l *List) endOrders() {
+	for _, stop := range l.chart.History.Of(record.KindOrder) {
+		switch o, at := l.byID[stop.Ref("stop")], stop.At(); {
+		case o == nil:
+		case stop.DatedAhead():
+			o.EndsAt = min(cmp.Or(o.EndsAt, at), at)
+		default:
+			o.Stopped, o.stoppedAt = true, min(cmp.Or(o.stoppedAt, at), at)
+		}
+	}
+	for _, o := range l.orders {
+		if end := l.chart.StayEnd(o.record); end != nil && !o.Stopped {
+			o.Stopped, o.stoppedAt = true, end.CareTime()
+			o.Lapsed, o.lapsedBy = true, end.ID
+		}
+	}
+}
+
+func newDose(r *record.Record) *dose {
+	d := &dose{record: r}
+	r.Closely(func() {
+		d.Dose = ReadDose(r)
+		d.named = d.Order != event.ID{} || r.Field("order") == NoOrder
+	})
+	return d
+}
+
+func (l *List) readDoses() {
+	for _, r := range l.chart.History.Of(record.KindDose) {
+		if !r.EnteredInError() {
+			l.doses = append(l.doses, newDose(r))
+		}
+	}
+	slices.SortFunc(l.doses, func(a, b *dose) int { return cmp.Or(cmp.Compare(a.At, b.At), byWriting(a.record, b.record)) })
+}
+
+// asOrdered gives the dose with whatever it leaves out taken from its order.
+func (d *dose) asOrdered() Dose {
+	full := d.Dose
+	if o := d.order; o != nil {
+		full.Drug, full.Dose, full.Route = cmp.Or(full.Drug, o.Drug), cmp.Or(full.Dose, o.Dose), cmp.Or(full.Route, o.Route)
+	}
+	return full
+}
+
+// Orders gives the orders that are not struck, in the order of their writing.
+func (l *List) Orders() []Order {
+	all := make([]Order, len(l.orders))
+	for i, o := range l.orders {
+		all[i] = o.Order
+	}
+	return all
+}
+
+// Doses gives the doses that are not struck, in the order of their giving.
+func (l *List) Doses() []Dose {
+	all := make([]Dose, len(l.doses))
+	for i, d := range l.doses {
+		all[i] = d.Dose
+	}
+	return all
+}
+
+// OpenOrders gives the records of the orders that are open.
+func (l *List) OpenOrders() (open record.History) {
+	for _, o := range l.orders {
+		if o.Open() {
+			open = append(open, o.record)
+		}
+	}
+	return open
+}
+
+// LapsedOrders gives the records of the orders that ended with their stay.
+func (l *List) LapsedOrders() (lapsed record.History) {
+	for _, o := range l.orders {
+		if o.Lapsed {
+			lapsed = append(lapsed, o.record)
+		}
+	}
+	return lapsed
+}
+
+// A Course is the doses of one drug that were given, in order of time.
+type Course struct {
+	Drug  string // as the last dose, or its order, names it
+	Doses record.History
+}
+
+// Courses groups the doses that were given by their drug. A dose whose drug is not known stands alone.
+func (l *List) Courses() (all []Course) {
+	index := map[string]int{}
+	for _, d := range l.doses {
+		if !d.Given {
+			continue
+		}
+		key := d.drugKeys()[0]
+		if _, met := index[key]; !met || key == "" {
+			index[key] = len(all)
+			all = append(all, Course{})
+		}
+		all[index[key]] = Course{Drug: d.asOrdered().Drug, Doses: append(all[index[key]].Doses, d.record)}
+	}
+	return all
+}

@@ -1,0 +1,240 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/event"
+)
+
+// All times in this package are Unix milliseconds, and all spans of time are milliseconds.
+const (
+	minute = int64(60_000)
+	hour   = 60 * minute
+	day    = 24 * hour
+)
+
+// The shapes of an order.
+const (
+	Once         = "once"
+	Scheduled    = "scheduled"
+	AsNeeded     = "as_needed"
+	Infusion     = "infusion"
+	UnknownShape = "unknown" // its timing could not be read
+)
+
+// A Prescription is what an order's record says.
+type Prescription struct {
+	ID         event.ID `json:"id"`
+	Drug       string   `json:"drug"`
+	Shape      string   `json:"shape"`
+	Dose       string   `json:"dose,omitempty"`
+	Route      string   `json:"route,omitempty"`
+	EveryH     float64  `json:"every_h,omitempty"`     // of a scheduled order
+	MinEveryH  float64  `json:"min_every_h,omitempty"` // the least interval of an as-needed order
+	MaxDaily   string   `json:"max_daily,omitempty"`   // the most that may be given in any 24 hours
+	Indication string   `json:"indication,omitempty"`
+	Rate       string   `json:"rate,omitempty"`
+	Time       int64    `json:"time"` // when it was ordered
+	StartsAt   int64    `json:"starts_at"`
+	EndsAt     int64    `json:"ends_at,omitempty"` // no dose is due from then on
+	// UnreadEvery is the timing of an order of UnknownShape, as it was written.
+	UnreadEvery string `json:"unread_every,omitempty"`
+	Stopped     bool   `json:"stopped,omitempty"`
+	OnHold      bool   `json:"on_hold,omitempty"` // it stands, but is not to be given for now
+
+	unreadFields string // UnreadEvery, with the name of each field
+}
+
+// An Order is a prescription, and what has become of it.
+type Order struct {
+	Prescription
+	Text      string `json:"text"`                // the prescription in words, without its dates
+	Lapsed    bool   `json:"lapsed,omitempty"`    // nobody stopped it, but its stay ended
+	Completed bool   `json:"completed,omitempty"` // its one dose, or its course's last, is recorded
+	Unchecked bool   `json:"unchecked,omitempty"` // its drug is not in the table
+	Allergy   string `json:"allergy,omitempty"`   // the substances of the allergies that it matches
+	LastDose  int64  `json:"last_dose,omitempty"` // when its drug was last given, under any order or none
+	Withheld  *Dose  `json:"withheld,omitempty"`  // its latest dose, if that was not given
+	// Due numbers the next dose, which is that dose's slot. Two nurses who each give it write the same number.
+	Due int `json:"due"`
+	// DueState is DueYes if a dose is wanted from DueAt on. Otherwise DueAt is zero.
+	DueState string `json:"due_state"`
+	DueAt    int64  `json:"due_at,omitempty"`
+	// DosesUnknown says that it may have a later dose than the chart shows, for the reason in UnknownWhy.
+	// ExpectedAt is then when the next dose would be due if it has none.
+	DosesUnknown bool   `json:"doses_unknown,omitempty"`
+	UnknownWhy   string `json:"unknown_why,omitempty"`
+	ExpectedAt   int64  `json:"expected_at,omitempty"`
+	// NotBefore is when the least interval and the daily maximum of an as-needed order next allow a dose.
+	NotBefore int64 `json:"not_before,omitempty"`
+	// RecentDoses are those of its drug that may still count towards MaxDaily.
+	RecentDoses  []Counted `json:"recent_doses,omitempty"`
+	RunningSince int64     `json:"running_since,omitempty"` // when an infusion was last started
+	RunningRate  string    `json:"running_rate,omitempty"`
+
+	drugKey   string
+	stoppedAt int64
+	lapsedBy  event.ID // the discharge that ended its stay
+	ownDose   int64    // when the last dose under this order was given
+
+	// These say how far the order can be trusted while older doses are missing.
+	earliest    int64 // the first of its record's times: of care, of writing and of stamping
+	hasUnnamed  bool  // it has a dose that named no order
+	lastUnnamed int64 // when its drug was last given by a dose that named no order
+}
+
+// Open reports whether more doses may be wanted.
+func (o Order) Open() bool { return !o.Stopped && !o.Completed }
+
+// Current reports whether the order belongs on a drug list at a time. One that is past its end does not, unless it
+// still has a dose that nobody recorded, or is an infusion that nobody stopped.
+func (o Order) Current(now int64) bool {
+	return o.Open() && (o.EndsAt == 0 || now < o.EndsAt || o.DueState != DueNo || o.RunningSince != 0)
+}
+
+// LapsedAt reports whether the order was open until a discharge.
+func (o Order) LapsedAt(discharge event.ID) bool {
+	return o.Lapsed && o.lapsedBy == discharge && (o.EndsAt == 0 || o.EndsAt > o.stoppedAt)
+}
+
+// interval is the time that should pass between two doses, or zero if none is ordered.
+func (p *Prescription) interval() int64 { return int64(cmp.Or(p.EveryH, p.MinEveryH) * float64(hour)) }
+
+// sameRegimen reports whether two orders of one drug say the same, for times that overlap.
+func (p *Prescription) sameRegimen(other *Prescription) bool {
+	apart := p.EndsAt != 0 && p.EndsAt <= other.StartsAt || other.EndsAt != 0 && other.EndsAt <= p.StartsAt
+	return !apart && p.Shape == other.Shape && p.interval() == other.interval() && compareRoutes(p.Route, other.Route) == agree &&
+		compareAmounts(p.Dose, other.Dose) == agree && compareAmounts(p.Rate, other.Rate) == agree
+}
+
+// ReadOrder reads an order's record, in Lifeboat's fields or as a FHIR MedicationRequest.
+func ReadOrder(r *record.Record) Prescription {
+	status := r.Field("status")
+	p := Prescription{
+		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Time: r.At(), StartsAt: r.At(),
+		Shape: r.Field("shape"), MaxDaily: r.Field("max_daily"), Indication: r.Field("indication"),
+		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
+		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",
+	}
+	p.EveryH = p.readHours("every_h", r.Get("every_h"))
+	p.MinEveryH = p.readHours("min_every_h", r.Get("min_every_h"))
+	p.readPeriod(r.Get("start"), r.Get("end"), r.Zone)
+	if !r.Get("every_h").Exists() {
+		p.readDosages(r)
+	}
+	p.settleShape()
+	return p
+}
+
+// unread notes a part of the timing that was not understood. A part that is absent is not noted.
+func (p *Prescription) unread(field string, v gjson.Result) {
+	p.unreadFields = words.Joined(", ", p.unreadFields, words.Labelled(field, record.AsWritten(v)))
+	p.UnreadEvery = words.Joined("; ", p.UnreadEvery, record.AsWritten(v))
+}
+
+func (p *Prescription) readHours(field string, v gjson.Result) float64 {
+	const century = 100 * 365 * 24
+	hours, ok := record.NumberOf(v)
+	if !ok || hours < 0 || hours > century {
+		p.unread(field, v)
+		return 0
+	}
+	return hours
+}
+
+// readPeriod reads the start and the end. An end that is a date alone includes that day.
+func (p *Prescription) readPeriod(start, end gjson.Result, zone *time.Location) {
+	if at, ok := record.MomentOf(start, zone); ok {
+		p.StartsAt = at
+	} else {
+		p.unread("start", start)
+	}
+	at, ok := record.MomentOf(end, zone)
+	if ok && len(end.Str) == len(time.DateOnly) && end.Str[4] == '-' {
+		at = record.StartOfDay(record.InZone(at, zone).AddDate(0, 0, 1), zone).UnixMilli()
+	}
+	if ok && at > p.StartsAt {
+		p.EndsAt = at
+	} else {
+		p.unread("end", end)
+	}
+}
+
+// settleShape gives a shape to an order that states none, and UnknownShape to one whose timing does not suit its shape.
+func (p *Prescription) settleShape() {
+	switch {
+	case p.Shape != "":
+	case p.Rate != "":
+		p.Shape = Infusion
+	case p.MinEveryH > 0 || saysAsNeeded(p.Drug+" "+p.Dose+" "+p.Route):
+		p.Shape = AsNeeded
+	case p.EveryH > 0:
+		p.Shape = Scheduled
+	default:
+		p.Shape = Once
+	}
+	if p.Shape == AsNeeded {
+		p.MinEveryH, p.EveryH = cmp.Or(p.MinEveryH, p.EveryH), 0
+	}
+	known := slices.Contains([]string{Once, Scheduled, AsNeeded, Infusion}, p.Shape)
+	if !known || (p.Shape == Scheduled) != (p.EveryH > 0) {
+		p.UnreadEvery = cmp.Or(p.UnreadEvery, p.Shape)
+	}
+	if p.UnreadEvery != "" {
+		p.Shape = UnknownShape
+	}
+}
+
+// saysAsNeeded finds the words that staff add to an amount where a form has no field for them.
+func saysAsNeeded(text string) bool {
+	text = strings.ToLower(text)
+	return strings.Contains(text, "prn") || strings.Contains(text, "p.r.n") || strings.Contains(text, "as needed") || strings.Contains(text, "as required")
+}
+
+// inWords gives words such as "morphine 5 mg IV as needed for pain, at least 4 h apart, at most 30 mg in 24 h".
+func (p *Prescription) inWords() string {
+	var rate, asNeeded string
+	if p.Rate != p.Dose {
+		rate = words.Labelled("at", p.Rate)
+	}
+	if p.Shape == AsNeeded {
+		asNeeded = "as needed"
+	}
+	return words.Joined(", ",
+		words.Joined(" ", p.Drug, p.Dose, p.Route, rate, words.Labelled("every", hoursInWords(p.EveryH)), asNeeded, words.Labelled("for", p.Indication)),
+		words.Around("at least ", hoursInWords(p.MinEveryH), " apart"), words.Around("at most ", p.MaxDaily, " in 24 h"))
+}
+
+func hoursInWords(hours float64) string {
+	if hours == 0 {
+		return ""
+	}
+	return strconv.FormatFloat(hours, 'g', 6, 64) + " h"
+}
+
+// DescribeOrder puts an order's record, or a stop's, in one line.
+func DescribeOrder(r *record.Record) string {
+	date := func(label string, at int64, wanted bool) string {
+		if !wanted {
+			return ""
+		}
+		return label + record.InZone(at, r.Zone).Format(record.ZonedLayout)
+	}
+	if r.Stops() {
+		title := cmp.Or(date("Order to stop at ", r.At(), r.DatedAhead()), "Order stopped")
+		return words.Joined(": ", title, words.Joined(", ", DrugOf(r), r.Field("reason")))
+	}
+	p := ReadOrder(r)
+	line := words.Joined(" ", p.inWords(), date("from ", p.StartsAt, p.StartsAt != p.Time), date("until ", p.EndsAt, p.EndsAt != 0),
+		words.Bracketed(requestStatus(r)))
+	unread := cmp.Or(p.unreadFields, words.Labelled("timing", p.UnreadEvery))
+	return words.Joined(". ", words.Joined(": ", "Ordered", line), words.Labelled("Not understood:", unread))
+}

@@ -1,0 +1,171 @@
+package drugs
+
+import (
+	"cmp"
+	_ "embed" // for the built-in tables
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"lifeboat/internal/clinic/record"
+)
+
+var (
+	// DefaultClasses is the table of classes of a site that has not set its own.
+	//go:embed classes.txt
+	DefaultClasses string
+	// EmptySiteTable is the table of drugs of a site that has not set its own. It only explains the format.
+	//go:embed site.txt
+	EmptySiteTable string
+	//go:embed names.txt
+	builtInNames string
+)
+
+// A Table is what a site knows of drugs: their names, their classes and their maximum doses. It is safe for concurrent use.
+type Table struct {
+	// Names are all the names in the table, as a form offers them.
+	Names []string
+
+	source   [2]string
+	generics map[string]string // the key of each drug, by the spellingKey of each of its names
+	limits   map[string][]limit
+	classes  []class
+
+	mu   sync.Mutex
+	read map[string]*name // remembered, since a site writes few names very many times
+}
+
+// A class is a group of drugs that may share an allergy.
+type class struct {
+	title   string
+	members [][]string // the words of each name, the title among them
+}
+
+var lastTable atomic.Pointer[Table]
+
+// ParseTable reads a site's drugs, which add to the built-in names, and its classes, which replace the built-in ones
+// unless they are empty. It remembers its last result, so every fold can call it.
+func ParseTable(drugs, classes string) (*Table, error) {
+	source := [2]string{drugs, classes}
+	if t := lastTable.Load(); t != nil && t.source == source {
+		return t, nil
+	}
+	t := &Table{source: source, generics: map[string]string{}, limits: map[string][]limit{}, read: map[string]*name{}}
+	err := cmp.Or(eachLine(builtInNames, t.addDrug), eachLine(drugs, t.addDrug), eachLine(cmp.Or(classes, DefaultClasses), t.addClass))
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(t.Names)
+	lastTable.Store(t)
+	return t, nil
+}
+
+// HasClasses reports whether the table has any class.
+func (t *Table) HasClasses() bool { return len(t.classes) > 0 }
+
+// eachLine reads the lines that are neither blank nor comments.
+func eachLine(text string, read func(line string) error) error {
+	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		if err := read(line); err != nil {
+			return fmt.Errorf("line %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+// titleAndList splits text such as "opioids: morphine, fentanyl".
+func titleAndList(text string) (title string, list []string) {
+	title, rest, _ := strings.Cut(text, ":")
+	for item := range strings.FieldsFuncSeq(rest, func(r rune) bool { return strings.ContainsRune(",;،，", r) }) {
+		if spellingKey(item) != "" {
+			list = append(list, strings.TrimSpace(item))
+		}
+	}
+	return strings.TrimSpace(title), list
+}
+
+// addDrug reads a line such as "morphine: oramorph | 10 mg IV | 60 mg/day".
+func (t *Table) addDrug(line string) error {
+	columns := strings.Split(line, "|")
+	title, others := titleAndList(columns[0])
+	key := cmp.Or(t.generics[spellingKey(title)], spellingKey(title))
+	for _, written := range append(others, title) {
+		switch known := t.generics[spellingKey(written)]; {
+		case key == "" || strings.ContainsAny(written, ",;\t") || hasAmount(written):
+			return fmt.Errorf("“%s” is not a drug's name; write “name: other name, other name | maximum | maximum”", written)
+		case known == "":
+			t.generics[spellingKey(written)] = key
+			t.Names = append(t.Names, written)
+		case known != key:
+			return fmt.Errorf("“%s” is already the name of another drug", written)
+		}
+	}
+	for _, column := range columns[1:] {
+		l, err := parseLimit(strings.TrimSpace(column))
+		if err != nil {
+			return err
+		}
+		t.limits[key] = append(t.limits[key], l)
+	}
+	return nil
+}
+
+// addClass reads a line such as "opioids: morphine, fentanyl". The title of an earlier class stands for all its members.
+func (t *Table) addClass(line string) error {
+	title, members := titleAndList(line)
+	if spellingKey(title) == "" || len(members) == 0 {
+		return fmt.Errorf("“%s” is not a class, a colon and its drugs, such as “opioids: morphine, fentanyl”", line)
+	}
+	added := class{title: title}
+	for _, member := range append(members, title) {
+		if i := slices.IndexFunc(t.classes, func(c class) bool { return spellingKey(c.title) == spellingKey(member) }); i >= 0 {
+			added.members = append(added.members, t.classes[i].members...)
+		} else { // in the singular, since "macrolides" must match "macrolide"
+			added.members = append(added.members, identifyingWords(strings.TrimSuffix(strings.ToLower(member), "s")))
+		}
+	}
+	slices.SortFunc(added.members, slices.Compare)
+	added.members = slices.CompactFunc(added.members, slices.Equal)
+	t.classes = append(t.classes, added)
+	return nil
+}
+
+// name looks up a name as somebody wrote it.
+func (t *Table) name(written string) *name {
+	const mostRemembered, longestRemembered = 4096, 256
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.read[written]; n != nil {
+		return n
+	}
+	key := spellingKey(written)
+	n := &name{key: cmp.Or(t.generics[key], key), listed: t.generics[key] != "", words: identifyingWords(written)}
+	for _, word := range append(slices.Clone(n.words), key) {
+		n.words = append(n.words, slices.DeleteFunc(strings.Fields(t.generics[word]), isFiller)...)
+	}
+	slices.Sort(n.words)
+	n.words = slices.Compact(n.words)
+	for _, c := range t.classes {
+		if slices.ContainsFunc(c.members, n.includes) {
+			n.classes = append(n.classes, c.title)
+		}
+	}
+	if len(t.read) == mostRemembered {
+		clear(t.read)
+	}
+	if len(written) <= longestRemembered {
+		t.read[strings.Clone(written)] = n
+	}
+	return n
+}
+
+// drug is name, for a drug. A very long name is cut short, so that comparing two costs little.
+func (t *Table) drug(written string) *name {
+	const longest = 8 * record.LeastReach
+	return t.name(written[:min(len(written), longest)])
+}

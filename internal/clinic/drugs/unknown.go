@@ -1,0 +1,157 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// The reasons why it is not known whether a dose is due.
+const (
+	WhyTiming     = "timing"     // the order's timing could not be read
+	WhyUnfiled    = "unfiled"    // the order, or a dose that may be its own, is under To sort
+	WhyLost       = "lost"       // a record that is missing may be its dose
+	WhyRebuilding = "rebuilding" // the server is still gathering records
+	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
+)
+
+// markUnknown withdraws what is said to be due, wherever the chart could hide a dose.
+func (l *List) markUnknown() {
+	loss := l.lastLoss()
+	for _, o := range l.orders {
+		if o.Shape == UnknownShape && o.Open() && !o.OnHold {
+			o.DueState, o.UnknownWhy = DueUnknown, WhyTiming
+		}
+		o.unfiled = slices.DeleteFunc(o.unfiled, func(d *dose) bool { return o.DueState != DueYes || d.At <= o.ownDose })
+		switch {
+		case l.mayHaveLostDose(o, loss):
+			o.doubt(WhyLost)
+		case len(o.unfiled) > 0 || l.chart.Unfiled(o.record):
+			o.doubt(WhyUnfiled)
+		}
+		o.doubt(whyAllUnknown(l.chart.Site.Doubt))
+	}
+}
+
+// doubt marks an open order as one that may have a later dose than the chart shows. It marks a lapsed one too, since that
+// leaves on the patient's summary.
+func (o *Order) doubt(why string) {
+	if !o.Open() && !o.Lapsed || why == "" {
+		return
+	}
+	o.DosesUnknown, o.UnknownWhy = true, cmp.Or(o.UnknownWhy, why)
+	if o.DueState == DueYes {
+		o.DueState, o.ExpectedAt, o.DueAt = DueUnknown, o.DueAt, 0
+	}
+}
+
+// whyAllUnknown gives the reason why a chart may lack any dose at all, or nothing.
+func whyAllUnknown(d record.Doubt) string {
+	switch {
+	case d.Offline:
+		return WhyOffline
+	case d.Rebuilding && d.Since == 0:
+		return WhyRebuilding
+	}
+	return ""
+}
+
+// Doubted gives a copy of a chart's orders that allows for what its holder may lack. It is for a reader who learns that
+// only after folding.
+func Doubted(orders []Order, d record.Doubt) []Order {
+	orders = slices.Clone(orders)
+	for i := range orders {
+		orders[i].doubt(whyAllUnknown(d))
+	}
+	if d.Since != 0 {
+		doubtBefore(d.Since, orders)
+	}
+	return orders
+}
+
+// doubtBefore doubts the orders that would read differently if doses from before a time are missing.
+func doubtBefore(since int64, orders []Order) {
+	orderedBefore, misfiled := map[string]bool{}, map[string]bool{} // by drug
+	for _, o := range orders {
+		if o.earliest < since {
+			orderedBefore[o.drugKey] = true
+			// If this order's one dose is missing, the dose that was filed under it belongs to a later order, and so on.
+			misfiled[o.drugKey] = misfiled[o.drugKey] || o.Shape == Once && o.hasUnnamed
+		}
+	}
+	for i := range orders {
+		o := &orders[i]
+		mayLackOwn := o.Time < since || orderedBefore[o.drugKey] && o.LastDose < since
+		mayBeDelayed := o.Shape == Scheduled && o.DueAt < since+o.interval()
+		mayHaveMisfiled := misfiled[o.drugKey] && o.ownDose < o.lastUnnamed && o.Time < o.lastUnnamed+minute
+		if mayLackOwn || mayBeDelayed || mayHaveMisfiled {
+			o.Due = 0 // the slot's number counts every dose of the order
+		}
+		if mayHaveMisfiled || o.Shape == AsNeeded || (mayLackOwn || mayBeDelayed) && o.ownDose < since {
+			o.doubt(WhyRebuilding)
+		}
+		if o.LastDose < since {
+			o.LastDose = 0
+		}
+	}
+}
+
+// lastLoss is the latest position that may hide a dose: that of a dose whose body is missing, or one that is written off
+// or on no reachable phone and that may be this chart's.
+func (l *List) lastLoss() (last event.Position) {
+	site := l.chart.Site
+	var lost event.Spans
+	for _, chain := range l.chart.Chains {
+		if site.Sought != nil {
+			lost = lost.Union(site.Sought(chain))
+		}
+		if site.Cleared == nil {
+			lost = lost.Union(site.WrittenOff)
+		} else if len(site.WrittenOff) > 0 {
+			lost = lost.Union(site.WrittenOff.Minus(site.Cleared(chain)))
+		}
+	}
+	if len(lost) > 0 {
+		last = lost[len(lost)-1].Last()
+	}
+	for _, r := range l.chart.History {
+		if r.Kind == record.KindDose && r.Missing && !r.Struck && last.Before(r.Position) {
+			last = r.Position
+		}
+	}
+	return last
+}
+
+// lastKnown gives an order's record, and that of its last dose if it has one.
+func (o *order) lastKnown() record.History {
+	if len(o.doses) == 0 {
+		return record.History{o.record}
+	}
+	return record.History{o.record, o.doses[len(o.doses)-1].record}
+}
+
+// mayHaveLostDose reports whether a dose at a lost position could be later than the order's last. Orders are kept in more
+// places than doses, so one can also outlive its own page, and a dose that was in it.
+func (l *List) mayHaveLostDose(o *order, loss event.Position) bool {
+	if len(o.doses) == 0 && !o.record.Returned() && l.chart.Site.WrittenOff.Has(o.record.Place()) {
+		return true
+	}
+	return loss.Seq != 0 && !slices.ContainsFunc(o.lastKnown(), func(r *record.Record) bool { return o.happenedAfter(r, loss) })
+}
+
+// happenedAfter reports whether an order or its dose surely came after whatever is at a lost position. A later stamp is
+// not enough for a record from paper, or from a phone that was away: it must be dated within half an interval of its stamp.
+func (o *order) happenedAfter(r *record.Record, loss event.Position) bool {
+	if r.Position.Seq != 0 && r.Place().Before(loss) {
+		return false
+	}
+	at := r.Written()
+	if r.Kind == record.KindDose && r.DoneEarlier() {
+		at = r.At()
+	} else if seen := r.Entry.Seen.All; len(seen) > 0 && loss.Before(seen[len(seen)-1].Last()) {
+		return true
+	}
+	return max(r.Entry.Stamped*1000, r.Written())-at < max(o.interval()/2, record.CloseCare.Milliseconds())
+}
