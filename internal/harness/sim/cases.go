@@ -28,6 +28,11 @@ const (
 	MissionClosed   Case = "the mission was closed"
 	ErasedAtClose   Case = "a phone erased itself at the close"
 
+	WriteCopied    Case = "a write was copied with no server"
+	CopiesDemanded Case = "every write had to be copied with no server"
+	CameFromHolder Case = "a server had a write from its holder"
+	CarriedLocked  Case = "a holder locked what it carried"
+
 	CheckpointMatched  Case = "a history matched an earlier checkpoint"
 	CheckpointExcepted Case = "a checkpoint covered entries that were written off or void"
 	AbsencesCounted    Case = "entries that no index names were counted by chart"
@@ -38,6 +43,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
+	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -40,6 +40,7 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 		standing.Unheard = nil
 	}
 	c := check.Claim{Disks: []*check.Disk{l.disk.truth}, Since: l.opened, Void: w.void(l.core.Roster())}
+	c.UnderReview = func(author event.PhoneID) bool { return underReview(l.core.Roster(), author) }
 	if stated := standing.AsOf.Sub(time.Unix(epoch, 0)); !w.skewed && len(standing.Unheard) == 0 {
 		c.Since = max(c.Since, stated-asOfGrace)
 	}

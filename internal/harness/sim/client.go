@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
@@ -20,6 +21,8 @@ type client struct {
 	offset    *time.Duration // of its clock
 	stranger  bool
 	link      *link
+	peers     map[mesh.Link]*peerEnd
+	address   string // where other phones find it
 	redialAt  time.Duration
 	failures  int
 	refused   bool
@@ -33,7 +36,7 @@ type client struct {
 }
 
 func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {
-	c := &client{process: process{world: w, disk: d}, name: name, engine: engine, radio: r, offset: offset}
+	c := &client{process: process{world: w, disk: d}, name: name, engine: engine, radio: r, offset: offset, peers: map[mesh.Link]*peerEnd{}}
 	c.drain = c.act
 	c.fed()
 	return c
@@ -67,6 +70,7 @@ func (c *client) receive(k *link, data []byte) {
 		c.hangUp()
 	default:
 		c.noteOrders(data)
+		c.noteRelease(data)
 		c.noteSynced(k, data)
 		k.welcomed = k.welcomed || data[0] == welcomeKind
 		deletions := c.disk.standing.deletions
@@ -84,7 +88,7 @@ func (c *client) hangUp() {
 		c.link = nil
 		c.failures = min(c.failures+1, 4)
 		c.redialAt = c.world.now + c.world.upTo(tickEvery<<c.failures)
-		k.send(&k.up, nil)
+		k.up.send(nil)
 		c.engine.Disconnected(c.world.clock(*c.offset))
 	}
 }
@@ -93,7 +97,7 @@ func (c *client) hangUp() {
 func (c *client) act() {
 	out := c.engine.Drain(c.world.clock(*c.offset))
 	k := c.link
-	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && !c.disk.Dirty() {
+	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && idle(out.Peers) && !c.disk.Dirty() {
 		return
 	}
 	c.disk.endBatch()
@@ -103,6 +107,10 @@ func (c *client) act() {
 		c.disk.truth.Shown(chart.Entries)
 		c.world.record.Fail(c.world.record.InOrder(chart.Entries, doubtOf(chart)))
 	}
+	var wards check.Wards
+	if len(out.Notices) > 0 {
+		wards = wardsOf(c.engine.Roster())
+	}
 	var act func(synced bool)
 	act = func(synced bool) {
 		if !synced {
@@ -110,10 +118,11 @@ func (c *client) act() {
 			c.hangUp()
 			return
 		}
-		c.tell(out.Notices, k)
+		c.tell(out.Notices, k, wards)
+		c.actOnPeers(out.Peers)
 		for _, data := range out.Send {
 			k.checkUp(data)
-			k.send(&k.up, data)
+			k.up.send(data)
 		}
 		if out.Hangup != nil && k == c.link {
 			c.world.logf("%s hangs up: %v", c.name, out.Hangup)
@@ -134,12 +143,17 @@ func doubtOf(chart phone.Chart) (d check.Doubt) {
 }
 
 // tell gives the record the outbox, which has just been synced, and then what staff are shown.
-func (c *client) tell(notices []phone.Notice, k *link) {
+func (c *client) tell(notices []phone.Notice, k *link, wards check.Wards) {
 	if len(notices) > 0 {
 		c.noteOutbox()
 	}
 	for _, n := range notices {
 		c.world.logf("%s is told that %s is %s at %s %s", c.name, n.ID, n.State, n.Position, n.Reason)
+		if n.State == event.Copied {
+			c.world.reach(WriteCopied)
+			c.world.record.ToldCopied(n.ID, wards)
+			continue
+		}
 		c.world.record.Told(n.ID, n.State, n.Position)
 		if n.State == event.Stamped && k != nil && n.Position.Term == k.leader.term && !k.leader.tiny {
 			c.disk.truth.Receipted(n.Position)

@@ -28,6 +28,7 @@ type device struct {
 	radio
 	offset   time.Duration
 	asleep   int
+	network  int // how many times it has changed its address
 	stranger bool
 	joined   time.Duration // when its enrolment was done, or zero
 	override bool
@@ -122,10 +123,12 @@ func (d *device) tick() {
 	}
 	if c.engine.Needs().Retired {
 		w.reach(PhoneRetired)
+		d.disk.truth.CarriesOnly(nil)
 		d.lose() // and no harm is noted, so the checkers excuse nothing for it
 		return
 	}
 	d.noteHeard()
+	d.tendPeers()
 	if d.offline > 0 || d.asleep > 0 && !c.engine.Status().Busy {
 		c.hangUp()
 	} else if c.link == nil {

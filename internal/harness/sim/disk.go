@@ -66,6 +66,7 @@ type disk struct {
 	reported       standing                // as it was at the last report that a server had
 	cramped        func(runBytes int) bool // whether a phone's budget may be too small for its runs
 	full           int
+	carriedChanged bool // since the last sync
 	readFaults
 	slowBy time.Duration // the least that a sync takes
 }
@@ -81,6 +82,7 @@ func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store
 // Put implements store.Store.
 func (d *disk) Put(key string, value []byte) {
 	d.Store.Put(key, value)
+	d.carriedChanged = d.carriedChanged || strings.HasPrefix(key, carriedKeys)
 	if strings.HasPrefix(key, shareKeys) && d.truth.Enrolment != 0 {
 		d.examineShare(key)
 		d.noteShare(key)
@@ -116,6 +118,7 @@ func (d *disk) Put(key string, value []byte) {
 // Delete implements store.Store.
 func (d *disk) Delete(key string) {
 	d.Store.Delete(key)
+	d.carriedChanged = d.carriedChanged || strings.HasPrefix(key, carriedKeys)
 	if isHistory(key) {
 		d.standing.deletions++
 		d.touch(key)
@@ -126,7 +129,11 @@ func (d *disk) touch(key string) { d.touched[key] = d.touched[key] || d.held[key
 
 // Sync implements store.Store.
 func (d *disk) Sync() error {
-	if err := d.Store.Sync(); err != nil || len(d.touched) == 0 {
+	err := d.Store.Sync()
+	if err == nil && d.carriedChanged {
+		d.accountCarried()
+	}
+	if err != nil || len(d.touched) == 0 {
 		return err
 	}
 	keys := slices.Sorted(maps.Keys(d.touched))
@@ -218,6 +225,7 @@ func (d *disk) crash() {
 		}
 	}
 	d.account(slices.DeleteFunc(keys, func(key string) bool { return !isHistory(key) }))
+	d.accountCarried()
 	d.truth.Rebooted()
 }
 

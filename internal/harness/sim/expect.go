@@ -22,14 +22,20 @@ func (w *World) expect(l line) error {
 
 func (w *World) factsOf(subject string) (map[string]any, error) {
 	if phones, err := scenario.ParseSelector(subject); err == nil {
-		local := 0
-		stamped := 0
+		var local, stamped, copied, carried, locked int
 		for _, n := range phones.List(len(w.phones)) {
 			status := w.phones[n].app.engine.Status()
 			local += status.Local
 			stamped += status.Stamped
+			copied += status.Copied
+			carried += status.Carried
+			for _, it := range w.phones[n].app.engine.Carried().Items() {
+				if it.Locked {
+					locked += it.IDs.Len()
+				}
+			}
 		}
-		return map[string]any{"local": local, "stamped": stamped}, nil
+		return map[string]any{"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked}, nil
 	}
 	m := w.machine(subject)
 	if m.leader == nil {
@@ -44,7 +50,7 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
 		"counted": m.leader.core.Snapshot().Counted().Len(), "checkpoint": verdict, "signed_for": earlier.Events,
-		"pending": len(status.Pending), "stale": status.Stale,
+		"pending": len(status.Pending), "stale": status.Stale, "from_holders": status.FromHolders, "hubs": m.leader.committed().Exposure().Hubs,
 		"coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)
 }

@@ -1,22 +1,26 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/trust"
 )
 
 // A handoverFile is the history that a phone had when it saved one.
 type handoverFile struct {
-	key    trust.Key
-	roster []roster.Piece
-	runs   []run.Run
-	shares []share.Share
+	key     trust.Key
+	roster  []roster.Piece
+	runs    []run.Run
+	shares  []share.Share
+	carried []stretch.Stretch
 }
 
 func (d *device) makeFile() *handoverFile {
@@ -30,6 +34,11 @@ func (d *device) makeFile() *handoverFile {
 	for _, it := range p.Shares().Items() {
 		if s, err := p.Shares().Read(it); err == nil {
 			f.shares = append(f.shares, s)
+		}
+	}
+	for _, it := range p.Carried().Items() {
+		if s, err := p.Carried().Read(it); err == nil {
+			f.carried = append(f.carried, s)
 		}
 	}
 	return f
@@ -47,8 +56,19 @@ func (f *handoverFile) sendTo(to *leader) bool {
 		_, _ = to.core.ReceiveShare(roster.IDOf(f.key), s)
 	}
 	to.core.ParkSymbols()
-	to.fed()
+	f.sendCarried(to)
 	return true
+}
+
+// sendCarried waits until the server has a term to stamp in, as a host does.
+func (f *handoverFile) sendCarried(to *leader) {
+	defer to.fed()
+	for _, s := range f.carried {
+		if errors.Is(to.core.ReceiveCarried(f.key, s, false, &server.ReceivedWrites{}), server.ErrNotStamping) {
+			to.after(tickEvery, func() { f.sendCarried(to) })
+			return
+		}
+	}
 }
 
 // saveFile is a story's step. A file is made from the disk, so it has nothing that is only in memory.
@@ -79,7 +99,7 @@ func (w *World) rebuildFromFiles() error {
 	}
 	known := chief.core.Roster()
 	claim := w.everything(known)
-	claim = check.Claim{Since: claim.Since, Void: claim.Void}
+	claim = check.Claim{Since: claim.Since, Void: claim.Void, UnderReview: claim.UnderReview}
 	w.calm = nil
 	for _, m := range w.machines {
 		m.stop(false)

@@ -39,6 +39,9 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.nothingLeftOver); err != nil {
 		return err
 	}
+	if err := w.waitFor(patience, w.holdersReleased); err != nil {
+		return err
+	}
 	if err := w.waitFor(patience, w.listsAreCurrent); err != nil {
 		return err
 	}
@@ -138,6 +141,7 @@ func (w *World) startBlank() *machine {
 // everything is the claim to all that any reachable disk holds intact.
 func (w *World) everything(known *roster.Roster) check.Claim {
 	c := check.Claim{Since: math.MaxInt64, Void: w.void(known).Union(w.unprovable())}
+	c.UnderReview = func(author event.PhoneID) bool { return underReview(known, author) }
 	for _, m := range w.machines {
 		if m.running() && !known.ServerRevoked(m.id.Cert.Key) {
 			c.Disks = append(c.Disks, m.disk.truth)

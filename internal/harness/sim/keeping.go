@@ -24,7 +24,7 @@ type readFaults struct {
 func (d *disk) Get(key string) ([]byte, error) {
 	switch {
 	case d.percent == 0:
-	case isHistory(key) || strings.HasPrefix(key, pileKeys):
+	case isHistory(key) || strings.HasPrefix(key, pileKeys) || strings.HasPrefix(key, carriedKeys):
 		if d.world.dice.IntN(100) < d.percent {
 			return nil, memstore.ErrIO
 		}

@@ -42,7 +42,7 @@ func (m *machine) lead(founding bool) {
 	l.core = must(server.Open(m.disk, m.fileCache, server.Config{
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
-		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes,
+		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKey: w.handoverKey(),
 	}, l.now()))
 	m.leader = l
 	l.drain = l.act
@@ -86,7 +86,7 @@ func (l *leader) receive(k *link, data []byte) {
 
 func (l *leader) close(k *link) {
 	delete(l.links, k.conn)
-	k.send(&k.down, nil)
+	k.down.send(nil)
 	l.core.Closed(l.now(), k.conn)
 	l.fed()
 }
@@ -135,7 +135,7 @@ func (l *leader) send(sends []server.Send, ok bool) {
 	for _, s := range sends {
 		k := l.links[s.Conn]
 		if k != nil && ok && s.Data != nil {
-			k.send(&k.down, s.Data)
+			k.down.send(s.Data)
 		}
 		if k != nil && (s.Close || !ok) {
 			l.close(k)

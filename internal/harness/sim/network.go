@@ -17,13 +17,17 @@ type radio struct {
 	blackholed int // they hang
 	deaf       int // it gets no replies
 	garbled    int // history that crosses its links has bits flipped
+	isolated   int // it reaches no other phone
+	serverless int // it reaches only other phones
+	swallows   int // as a hub, it passes nothing on
+	lies       int // as a hub, it says that holders have what it never sent them
 	slowBy     time.Duration
 	server     bool
 	remote     int // a server that only other servers reach
 }
 
 func (w *World) reaches(a, b *radio) bool {
-	if a.remote > 0 && !b.server || b.remote > 0 && !a.server {
+	if a.serverless > 0 && b.server || a.remote > 0 && !b.server || b.remote > 0 && !a.server {
 		return false
 	}
 	return w.channelDown == 0 && a.side == b.side && a.offline+a.blackholed+b.offline+b.blackholed == 0
@@ -45,11 +49,16 @@ type link struct {
 	shunned  bool                      // and after the one before
 }
 
+// A pipe is one direction of a connection.
 type pipe struct {
-	queue   []packet
-	moving  bool
-	closed  bool // nothing more is sent
-	deliver func(data []byte)
+	world     *World
+	radio     *radio      // the phone's, which sets the delay
+	stuck     func() bool // there is no route just now
+	abandoned func() bool // one end has given up, so what is stuck never arrives
+	queue     []packet
+	moving    bool
+	closed    bool // nothing more is sent
+	deliver   func(data []byte)
 }
 
 // A packet with no data ends the connection.
@@ -61,45 +70,60 @@ type packet struct {
 func (w *World) connect(c *client, l *leader) *link {
 	l.lastConn++
 	k := &link{world: w, conn: l.lastConn, client: c, leader: l, opened: w.now, asks: map[uint32]bool{}}
-	k.up.deliver = func(data []byte) { l.whenAwake(func() { l.receive(k, data) }) }
-	k.down.deliver = func(data []byte) { c.whenAwake(func() { c.receive(k, data) }) }
+	cutOff := func() bool { return !w.reaches(c.radio, &l.machine.radio) }
+	k.up = pipe{world: w, radio: c.radio, stuck: cutOff, abandoned: func() bool { return l.ended || c.link != k }}
+	k.down = k.up
+	k.down.stuck = func() bool { return cutOff() || c.radio.deaf > 0 }
+	k.up.deliver = func(data []byte) {
+		data = k.tap(&k.up, data)
+		l.whenAwake(func() { l.receive(k, data) })
+	}
+	k.down.deliver = func(data []byte) {
+		data = k.tap(&k.down, data)
+		c.whenAwake(func() { c.receive(k, data) })
+	}
 	return k
 }
 
-func (k *link) send(p *pipe, data []byte) {
+// tap logs a message as it arrives, and returns it as the link's faults leave it.
+func (k *link) tap(p *pipe, data []byte) []byte {
+	k.logMessage(p, data)
+	return k.tamper(p, data)
+}
+
+func (p *pipe) send(data []byte) {
 	if p.closed {
 		return
 	}
-	w := k.world
+	w := p.world
 	p.closed = data == nil
-	p.queue = append(p.queue, packet{data, w.now + time.Millisecond + w.upTo(w.latency+w.slowBy+k.client.radio.slowBy)})
+	p.queue = append(p.queue, packet{data, w.now + time.Millisecond + w.upTo(w.latency+w.slowBy+p.radio.slowBy)})
 	if !p.moving {
 		p.moving = true
-		k.move(p)
+		p.move()
 	}
 }
 
 // move delivers what is due, and comes back for the rest.
-func (k *link) move(p *pipe) {
-	w := k.world
+func (p *pipe) move() {
+	w := p.world
 	for len(p.queue) > 0 {
 		next := p.queue[0]
-		stuck := !w.reaches(k.client.radio, &k.leader.machine.radio) || p == &k.down && k.client.radio.deaf > 0
+		stuck := p.stuck()
 		switch {
 		case next.due > w.now:
-			w.after(next.due-w.now, func() { k.move(p) })
+			w.after(next.due-w.now, p.move)
 			return
-		case stuck && (p.closed || k.leader.ended || k.client.link != k):
+		case stuck && (p.closed || p.abandoned()):
 			p.queue = nil
 			p.closed = true
 		case stuck:
-			w.after(retryStuckEvery, func() { k.move(p) })
+			w.after(retryStuckEvery, p.move)
 			return
 		default:
 			p.queue = p.queue[1:]
 			w.digest = crc64.Update(w.digest+uint64(w.now), digestTable, next.data)
-			k.logMessage(p, next.data)
-			p.deliver(k.tamper(p, next.data))
+			p.deliver(next.data)
 		}
 	}
 	p.moving = false

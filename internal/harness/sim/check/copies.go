@@ -12,6 +12,7 @@ import (
 // checkCopies is the first promise, at every moment. A write is on its author's phone until three phones have it,
 // and from then on it outlives any two phones, less as many as faults have taken copies or symbols from.
 func (r *Record) checkCopies(w *write) {
+	r.checkCopied(w)
 	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.lostWithClone() || w.author.copies[w] != nil) {
 		return
 	}

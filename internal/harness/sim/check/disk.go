@@ -18,20 +18,22 @@ type Disk struct {
 	// Forges is set once a phone holds a forgery, which it may offer in place of any run that it has.
 	Forges bool
 
-	record    *Record
-	runs      map[string][]event.Entry
-	copies    map[*write]*holding
-	shares    map[string]*heldShare // by key
-	longest   map[share.Block]*heldShare
-	named     event.Spans              // every position that it has ever had an index of
-	released  event.Spans              // what a server has told it that it may drop
-	trimmable event.Spans              // where a server has ever told it that it may drop symbols
-	shown     map[*write]bool          // every body that it has ever been given
-	had       map[*write]time.Duration // on a server, when each body was first durable
-	damaged   bool
-	spoiled   bool // some of its shares have been
-	latest    *write
-	durable   *write // the last write that has been in its synced outbox, confirmed to staff or not
+	record       *Record
+	runs         map[string][]event.Entry
+	copies       map[*write]*holding
+	shares       map[string]*heldShare // by key
+	longest      map[share.Block]*heldShare
+	named        event.Spans              // every position that it has ever had an index of
+	released     event.Spans              // what a server has told it that it may drop
+	trimmable    event.Spans              // where a server has ever told it that it may drop symbols
+	shown        map[*write]bool          // every body that it has ever been given
+	had          map[*write]time.Duration // on a server, when each body was first durable
+	stretches    map[string]*stretch      // of other phones' writes, by key
+	carriedSince map[*write]time.Duration
+	damaged      bool
+	spoiled      bool // some of its shares have been
+	latest       *write
+	durable      *write // the last write that has been in its synced outbox, confirmed to staff or not
 }
 
 type holding struct {
@@ -48,6 +50,7 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 		Name: name, Enrolment: enrolment, record: r,
 		runs: map[string][]event.Entry{}, copies: map[*write]*holding{}, shown: map[*write]bool{},
 		had: map[*write]time.Duration{}, shares: map[string]*heldShare{}, longest: map[share.Block]*heldShare{},
+		stretches: map[string]*stretch{}, carriedSince: map[*write]time.Duration{},
 	}
 	r.disks = append(r.disks, d)
 	return d
@@ -147,6 +150,7 @@ func (d *Disk) Drop(key string) {
 // Rot notes that a fault has destroyed a record, which may be a run or a share.
 func (d *Disk) Rot(key string) {
 	d.damaged = true
+	d.removeStretch(key, true)
 	d.removeShare(key, true, false)
 	d.remove(key, func(event.Position) bool { return true })
 }
@@ -213,7 +217,7 @@ func (d *Disk) RotOutbox() {
 // Destroy notes that the disk is lost, wiped or overwritten by an image.
 func (d *Disk) Destroy() {
 	d.RotOutbox()
-	for _, key := range slices.Concat(slices.Sorted(maps.Keys(d.runs)), slices.Sorted(maps.Keys(d.shares))) {
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(d.runs)), slices.Sorted(maps.Keys(d.shares)), slices.Sorted(maps.Keys(d.stretches))) {
 		d.Rot(key)
 	}
 	d.Outbox(nil)

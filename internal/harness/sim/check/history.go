@@ -118,6 +118,8 @@ type Claim struct {
 	Entity  *event.Entity // of this entity alone, if set
 	// Remnants is what is right of the disks' spoiled shares.
 	Remnants []Remnant
+	// UnderReview, if set, leaves out the carried writes of the authors that have been revoked.
+	UnderReview func(author event.PhoneID) bool
 	// Excused, if set, leaves out events by their kind and the time of any of their stamps, in Unix seconds.
 	Excused func(kind string, stamped int64) bool
 }
@@ -145,6 +147,9 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 			if h := d.copies[w]; h != nil && h.sinceOutside(w, c.Void) < c.Since && (!d.Forges && d.holdsOutside(w, c.Void) || h.outbox && !void && i < len(c.Disks)) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
+		}
+		if d, since := c.carriedIn(w); d != nil {
+			return finding(ErrLost, "%s is absent, and %s has carried it since %s", w, d.Name, since.Round(time.Millisecond))
 		}
 		if r.decodes(w, trial{disks: c.honest(), before: c.Since, void: c.Void, symbols: share.Enough}) {
 			return finding(ErrLost, "%s is absent, and the phones have had enough of its symbols since before %s", w, c.Since.Round(time.Millisecond))

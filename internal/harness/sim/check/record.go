@@ -48,10 +48,11 @@ type write struct {
 	state      event.State
 	sent, safe time.Duration // when it was made, and first called safe
 	stamps     []event.Position
-	served     bool                   // it has been durable on a server
-	queued     bool                   // it has been durable in its author's outbox
-	accepted   bool                   // from the review
-	archived   bool                   // it is in an archive that has closed the mission
+	served     bool // it has been durable on a server
+	queued     bool // it has been durable in its author's outbox
+	accepted   bool // from the review
+	archived   bool // it is in an archive that has closed the mission
+	carrying   carrying
 	orphaned   bool                   // its author's copy was destroyed
 	lost       map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
 }

@@ -1,0 +1,78 @@
+package server_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/carry"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// siteThatLostAPhone is a blank server that three phones are about to reach, and the key of a fourth.
+func siteThatLostAPhone(t *testing.T) (*site, trust.Secret) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	seed := bytes.Repeat([]byte{7}, 32)
+	disk := memstore.New()
+	must(0, phone.Create(disk, must(s.server.Invite("lost", "0", false)), bytes.NewReader(seed)))
+	s.connect(must(phone.Open(disk, phone.Config{Random: s.random})))
+	s.run(time.Second)
+	s.replace()
+	return s, must(trust.NewSecret(bytes.NewReader(seed)))
+}
+
+// plant puts an author's first write on a holder, with none of the holder's checks.
+func (s *site) plant(holder *phone.Phone, author, signer trust.Secret, drug string) {
+	e := event.Event{
+		ID: event.ID{Phone: roster.IDOf(author.Key()), Boot: 1, Counter: 1}, Kind: "dose",
+		Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: fmt.Appendf(nil, `{"drug":%q}`, drug),
+	}
+	chain := stretch.Sign(s.root.Key(), signer, event.Hash{}, []event.Event{e})
+	holder.Carried().Add(carry.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}, 1<<20)
+}
+
+func TestTwoCarriedWritesUnderOneIdAreBothKept(t *testing.T) {
+	s, author := siteThatLostAPhone(t)
+	s.plant(s.phones[0], author, author, "morphine")
+	s.plant(s.phones[1], author, author, "morphine")
+	s.plant(s.phones[1], author, author, "ketamine")
+	for range 2 { // the second waits for review through the loss of a server
+		s.replace()
+		s.connect(s.phones...)
+		s.run(10 * time.Second)
+		if status := s.expect(server.CaughtUp, 1); status.ForReview != 1 || !slices.Equal(status.Unheard, []string{"lost"}) {
+			t.Fatalf("%d are for review, and %v are unheard", status.ForReview, status.Unheard)
+		}
+	}
+	must(0, s.server.AcceptEvents([]event.ID{s.server.ForReview()[0].ID}))
+	s.run(2 * time.Second)
+	var bodies []string
+	must(0, s.server.Snapshot().History(func(e *event.Entry) error {
+		bodies = append(bodies, string(e.Body))
+		return nil
+	}))
+	if slices.Sort(bodies); !slices.Equal(bodies, []string{`{"drug":"ketamine"}`, `{"drug":"morphine"}`}) {
+		t.Fatalf("the history has %q", bodies)
+	}
+}
+
+func TestAHolderCannotForgeAnothersWrite(t *testing.T) {
+	s, author := siteThatLostAPhone(t)
+	s.plant(s.phones[0], author, must(trust.NewSecret(s.random)), "potassium")
+	s.connect(s.phones...)
+	s.run(40 * time.Second)
+	if status := s.expect(server.CaughtUp, 0); status.ForReview != 0 || !slices.Contains(status.Unheard, "phone-0") {
+		t.Fatalf("%d are for review, and %v are unheard", status.ForReview, status.Unheard)
+	}
+	s.plant(s.phones[1], author, author, "morphine")
+	s.run(5 * time.Second)
+	s.expect(server.CaughtUp, 1)
+}

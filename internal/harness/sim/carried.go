@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"crypto/ecdh"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// This file tells the record what phones carry for each other, and makes the demands of promise 11.
+
+const carriedKeys = "w"
+
+var dropCarriedKind = wire.Encode(&wire.DropCarried{})[0]
+
+// handoverKey is the one that all of a site's servers have. Only holders use it here.
+func (w *World) handoverKey() *ecdh.PrivateKey {
+	if w.native == "" {
+		return nil
+	}
+	return must(w.root.X25519())
+}
+
+// accountCarried brings the record up to date with the stretches that are durable. Those that are new come first, since
+// they may replace those that have gone.
+func (d *disk) accountCarried() {
+	d.carriedChanged = false
+	present := map[string]bool{}
+	for _, key := range slices.Sorted(maps.Keys(d.List())) {
+		var s stretch.Stretch
+		if !strings.HasPrefix(key, carriedKeys) || pack.Load(d.Store, key, &s) != nil {
+			continue
+		}
+		present[key] = true
+		if d.truth.Carries(key) {
+			continue
+		}
+		if s.Locked != nil {
+			d.world.reach(CarriedLocked)
+			s = must(s.Unlock(d.world.handoverKey()))
+		}
+		d.truth.Carry(key, must(s.Unpack()).Events)
+	}
+	d.truth.CarriesOnly(present)
+}
+
+// noteRelease tells the record when a retiring holder is let off the writes that wait for review.
+func (c *client) noteRelease(data []byte) {
+	if data[0] == dropCarriedKind && c.engine.Status().Self.Retiring {
+		released := must(wire.Decode(data)).(*wire.DropCarried).IDs
+		for id := range released.All() {
+			if underReview(c.link.leader.core.Roster(), id.Phone) {
+				c.disk.truth.LeavesToReview(id)
+			}
+		}
+	}
+}
+
+func underReview(known *roster.Roster, author event.PhoneID) bool {
+	member, listed := known.Member(author)
+	_, disowned := known.Disowned(author)
+	return member.Revoked || !listed && disowned
+}
+
+// wardsOf is the wards by a phone's own roster: that of each enrolment, and how many the site has.
+func wardsOf(known *roster.Roster) (wards check.Wards) {
+	wards.Of = map[event.PhoneID]string{}
+	inUse := map[string]bool{}
+	for _, m := range known.Members() {
+		if m.Line == m.Phone {
+			wards.Of[m.Phone] = m.Ward
+		}
+		if !m.Revoked && !m.WrittenOff && !m.Retiring {
+			inUse[m.Ward] = true
+		}
+	}
+	wards.InUse = len(inUse)
+	return wards
+}
+
+// holdersReleased checks a site at rest. A holder may keep only what waits for review, and the server must have that.
+func (w *World) holdersReleased() error {
+	chief, err := w.operate()
+	if err != nil || w.noCustody && w.choosy { // nothing makes such phones keep a copy, so a write may never be safe
+		return err
+	}
+	if chief.committed().Status().FromHolders > 0 {
+		w.reach(CameFromHolder)
+	}
+	var reviewed stretch.Ranges
+	for _, e := range chief.core.ForReview() {
+		reviewed.Add(e.ID)
+	}
+	for _, d := range w.members(chief) {
+		for _, it := range d.app.engine.Carried().Items() {
+			if !reviewed.Overlaps(it.IDs) {
+				return fmt.Errorf("%w: %s still carries %v", check.ErrWaited, d.name, it.IDs)
+			}
+			for id := range (stretch.Ranges{it.IDs}).Minus(reviewed).All() {
+				if !chief.core.Has(id) {
+					return fmt.Errorf("%w: %s carries %s, which is neither in the history nor under review", check.ErrLost, d.name, id)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// copiesSettle is a story's step for a site with no server. It ends every fault, and demands that each write is then copied.
+func (w *World) copiesSettle(line) {
+	w.endFaults()
+	w.calm = nil
+	for _, d := range w.living() {
+		d.cfg.Budget = 0
+		d.app.engine.SetBudget(0)
+	}
+	if slices.ContainsFunc(w.machines, (*machine).running) {
+		return
+	}
+	w.record.Fail(w.waitFor(patience, func() error {
+		for _, d := range w.living() {
+			if status := d.app.engine.Status(); status.Copied < status.Local+status.Stamped && w.couldCopy(d) {
+				return fmt.Errorf("%w: %s reaches a hub, and only %d of its %d writes are copied", check.ErrWaited, d.name, status.Copied, status.Local+status.Stamped)
+			}
+		}
+		w.reach(CopiesDemanded)
+		return nil
+	}))
+}
+
+// couldCopy reports whether a phone has a hub and enough holders, counting only sound phones that no roster shuts out.
+func (w *World) couldCopy(author *device) bool {
+	sound := func(d *device) bool {
+		return d.joined != 0 && !w.forgetful[d.id] && !w.copied[d.id] && !slices.ContainsFunc(w.living(), func(other *device) bool {
+			member, listed := other.app.engine.Roster().Member(d.id)
+			return member.Revoked || member.Retiring || !listed && (len(w.stolen) > 0 || w.onWord)
+		})
+	}
+	phones := slices.DeleteFunc(w.living(), func(d *device) bool { return !sound(d) })
+	var ids []event.PhoneID
+	for _, d := range phones {
+		ids = append(ids, d.id)
+	}
+	hasHub := slices.ContainsFunc(phones, func(d *device) bool { return d.chosenBy(w.native) })
+	return hasHub && slices.Contains(phones, author) && wardsOf(author.app.engine.Roster()).Suffice(ids)
+}
