@@ -57,6 +57,23 @@ func (m *Mesh) Listed(list *wire.Hubs) {
 	}
 	m.self.Slow = list.Slow
 	m.Discovered(best)
+	for _, hub := range best {
+		m.rerank(hub)
+	}
+}
+
+// rerank takes a server's word, or a phone's own, on how good a hub that phone is.
+func (m *Mesh) rerank(hub wire.Hub) {
+	for _, c := range m.known.candidates {
+		if c.Phone == hub.Phone && c.Compare(hub) != 0 {
+			c.Powered, c.Slow = hub.Powered, hub.Slow
+			m.known.changed = true
+		}
+	}
+}
+
+func (c *candidate) is(hub wire.Hub) bool {
+	return c.Phone == hub.Phone && slices.Equal(c.Addresses, hub.Addresses)
 }
 
 // noteUsed remembers a hub that has answered.
@@ -71,7 +88,7 @@ func (m *Mesh) noteUsed(hub wire.Hub) {
 func (m *Mesh) Discovered(hubs []wire.Hub) {
 	k := &m.known
 	for _, hub := range hubs {
-		known := slices.ContainsFunc(k.candidates, func(c *candidate) bool { return c.Equal(hub) })
+		known := slices.ContainsFunc(k.candidates, func(c *candidate) bool { return c.is(hub) })
 		if known || !hub.Valid() || len(hub.Addresses) == 0 || hub.Phone == m.self.Phone {
 			continue
 		}
@@ -86,7 +103,7 @@ func (m *Mesh) Discovered(hubs []wire.Hub) {
 // dropWorst forgets the candidate that has failed most, or else ranks last. It spares those that are linked or stored.
 func (k *knownHubs) dropWorst() {
 	spare := slices.DeleteFunc(slices.Clone(k.candidates), func(c *candidate) bool {
-		return c.link != nil || slices.ContainsFunc(k.stored.Listed, c.Equal) || slices.ContainsFunc(k.stored.Used, c.Equal)
+		return c.link != nil || slices.ContainsFunc(k.stored.Listed, c.is) || slices.ContainsFunc(k.stored.Used, c.is)
 	})
 	if len(spare) == 0 {
 		return

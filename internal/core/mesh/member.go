@@ -90,6 +90,7 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 	}
 	if len(crew.Hubs) > 0 && crew.Hubs[0].Phone == l.peer {
 		r.hub = crew.Hubs[0]
+		m.rerank(r.hub)
 		m.Discovered(crew.Hubs[1:])
 	}
 	m.author.tally.notePresence(m.now, crew.Here, crew.Away)
