@@ -101,6 +101,7 @@ type history struct {
 	byEntity     map[string][]*write
 	views        []view
 	calms        []record.Record
+	losses       []record.Record // each fault that lost a client, in order
 	lost, cloned map[string]bool
 }
 
@@ -130,6 +131,9 @@ func gather(records []record.Record, v *Verdict) *history {
 		case r.Fault != nil:
 			mending = r.Fault.What == record.Mending
 			h.lost[r.Fault.Lost] = true
+			if r.Fault.Lost != "" {
+				h.losses = append(h.losses, r)
+			}
 			h.cloned[r.Fault.Cloned] = true
 			v.Counts["faults: "+r.Fault.What]++
 			if r.Fault.What == record.Upgraded {

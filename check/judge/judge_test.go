@@ -85,6 +85,11 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 		localDurable:  func(d *day) { drop(d.phoneB, 2) },
 		safeDurable:   func(d *day) { drop(d.phoneC, 0) },
 		unaltered:     func(d *day) { d.export.Lines[1].Digest = "tidied" },
+		copiedSurvives: func(d *day) {
+			d.tell(record.Told{Ref: "2", State: record.Copied})
+			d.extra = append(d.extra, record.Record{Fault: &record.Fault{What: record.Destroyed, Lost: "b"}})
+			drop(d.ending, 2)
+		},
 
 		listedOnce: func(d *day) { add(d.chart, *d.chart.Lines[2]) },
 		noMoreThan: func(d *day) {

@@ -10,13 +10,14 @@ import (
 const safeCopies = 3
 
 var (
-	endsWhole     = Claim{1, "the run ends with a whole history"}
-	safeSurvives  = Claim{1, "a safe write is in the final history"}
-	localSurvives = Claim{1, "a local or stamped write is in the final history, unless its phone was lost"}
-	stampDurable  = Claim{1, "a stamped write is on its server's disk after a crash"}
-	localDurable  = Claim{1, "after a crash, a local write is on its phone's disk, or is as good as safe"}
-	safeDurable   = Claim{1, "after a crash, the phones' disks give a safe write without any two of them"}
-	unaltered     = Claim{1, "an event is, byte for byte, the write that was sent"}
+	endsWhole      = Claim{1, "the run ends with a whole history"}
+	safeSurvives   = Claim{1, "a safe write is in the final history"}
+	localSurvives  = Claim{1, "a local or stamped write is in the final history, unless its phone was lost"}
+	copiedSurvives = Claim{11, "a copied write is in the final history, though its phone and one other were lost"}
+	stampDurable   = Claim{1, "a stamped write is on its server's disk after a crash"}
+	localDurable   = Claim{1, "after a crash, a local write is on its phone's disk, or is as good as safe"}
+	safeDurable    = Claim{1, "after a crash, the phones' disks give a safe write without any two of them"}
+	unaltered      = Claim{1, "an event is, byte for byte, the write that was sent"}
 )
 
 func judgeFinal(h *history, v *Verdict) {
@@ -25,6 +26,9 @@ func judgeFinal(h *history, v *Verdict) {
 	for _, s := range finals {
 		lines := s.byID()
 		for _, w := range h.writes {
+			if h.restsOnCopies(w, s.at) {
+				v.hold(copiedSurvives, lines[w.id()] != nil, "%v is absent", w)
+			}
 			if at := h.promisedAt(w); at == 0 || at > s.at {
 				continue
 			}
@@ -35,6 +39,18 @@ func judgeFinal(h *history, v *Verdict) {
 			v.hold(claim, lines[w.id()] != nil, "%v is absent", w)
 		}
 	}
+}
+
+// restsOnCopies reports whether a copied write's phone was destroyed before some time, and was at most the second
+// to be lost since the write. Later losses excuse nothing: a story has its next server take the copies first.
+func (h *history) restsOnCopies(w *write, by int64) bool {
+	if w.reached(record.Copied) == 0 || w.Bar != "" {
+		return false
+	}
+	since := slices.DeleteFunc(slices.Clone(h.losses), func(r record.Record) bool { return r.At < w.sentAt || r.At > by })
+	return slices.ContainsFunc(since[:min(len(since), safeCopies-1)], func(r record.Record) bool {
+		return r.Fault.Lost == w.who && r.Fault.What == record.Destroyed
+	})
 }
 
 // judgeServerDisks looks at a server's last term only, as an earlier one may have been on another disk.

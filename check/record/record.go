@@ -74,6 +74,9 @@ type Fault struct {
 // records, and lack the enrolment that names their author.
 const Mending = "a corrupted disk is put to use"
 
+// Destroyed is the fault in which a phone is lost outright, so that its copied writes must come from other phones.
+const Destroyed = "phone lost with the server"
+
 // Upgraded is the fault after which the site is on a later release.
 const Upgraded = "site upgraded"
 

@@ -98,10 +98,15 @@ func (s *site) spread(least, most float64) float64 {
 
 // loseWithServer destroys the server and some phones, and then brings the site back to its strength.
 func (s *site) loseWithServer(lost []*phone) {
+	s.destroy(s.servers[0])
+	s.loseAndRebuild(lost)
+}
+
+// loseAndRebuild destroys some phones while there is no server, and then replaces them and the server.
+func (s *site) loseAndRebuild(lost []*phone) {
 	v := s.servers[0]
-	s.destroy(v)
 	for _, p := range lost {
-		s.lose(p, "phone lost with the server")
+		s.lose(p, record.Destroyed)
 		must(os.RemoveAll(p.dir))
 	}
 	s.serve(v)

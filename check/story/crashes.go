@@ -75,6 +75,16 @@ func (s *site) serverAndTwoPhonesAreLost() {
 	s.loseWithServer(s.draw(2))
 }
 
+// twoPhonesAreLostInAnOutage is the worst that a copied write must outlive.
+func (s *site) twoPhonesAreLostInAnOutage() {
+	s.destroy(s.servers[0])
+	for _, p := range s.phones {
+		s.expect(11, "with no server, a write becomes copied", p.reaches(p.write("offline", `{}`, ""), record.Copied))
+	}
+	time.Sleep(s.moment())
+	s.loseAndRebuild(s.draw(2))
+}
+
 // processesHang freezes the server or a phone for long enough that the others give up on it.
 func (s *site) processesHang() {
 	for _, process := range []*os.Process{s.draw(1)[0].cmd.Process, s.servers[0].cmd.Process} {

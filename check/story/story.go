@@ -94,6 +94,7 @@ func Full(seed uint64) []Act {
 		{"long backlogs meet one dying server after another", (*site).backlogsMeetDyingServers},
 		{"a backlog's author is lost with the server", (*site).backlogsAuthorsAreLost},
 		{"the server and two phones are lost", (*site).serverAndTwoPhonesAreLost},
+		{"two phones are lost while there is no server", (*site).twoPhonesAreLostInAnOutage},
 		{"a phone is revoked", (*site).phoneIsRevoked},
 		{"a phone's files are corrupted, and the server destroyed", (*site).phoneIsCorrupted},
 		{"a phone is cloned, and the server destroyed", (*site).phoneIsCloned},

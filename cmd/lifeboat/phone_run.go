@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/discovery"
 	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/nearby"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/host/wake"
@@ -38,6 +40,8 @@ type phoneRunOptions struct {
 	period  time.Duration
 	noMDNS  bool
 	keepAll bool
+	powered bool
+	port    uint16
 	dismiss []string
 }
 
@@ -48,7 +52,8 @@ func newPhoneRunCommand() *cobra.Command {
 		Short: "Run a phone, taking writes from standard input",
 		Long: "Run a phone until it is signalled. Each line of standard input is a write, such as\n\n" +
 			`  {"type":"patient","key":"P-104","kind":"drug_dose","body":{"drug":"ketamine","dose":"20 mg"}}` + "\n\n" +
-			"A line of JSON is printed as each write becomes local, stamped and safe, or is refused.",
+			"A line of JSON is printed as each write becomes local, stamped and safe, or is refused.\n" +
+			"While there is no server, phones copy each other's writes, and one that three phones hold is printed as copied.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
@@ -59,7 +64,9 @@ func newPhoneRunCommand() *cobra.Command {
 	flags.BoolVar(&o.keepAll, "keep-all", false, "keep the whole history readable, as far as the budget allows, for a phone that is locked away")
 	flags.DurationVar(&o.period, "sync", 5*time.Minute, "how often to copy the site's recent changes")
 	flags.StringArrayVar(&o.dismiss, "dismiss", nil, "the `ID` of a refused write that has been dealt with, and may be erased when the phone retires; may be repeated")
-	flags.BoolVar(&o.noMDNS, "no-mdns", false, "do not look for servers on the local network")
+	flags.BoolVar(&o.noMDNS, "no-mdns", false, "do not use mDNS to find servers and phones, or to be found")
+	flags.BoolVar(&o.powered, "powered", false, "this device is always on, so other phones prefer it as a hub while there is no server")
+	flags.Uint16Var(&o.port, "port", 0, "the `PORT` on which to listen for other phones, if it is free (default: the one that it had last, or any)")
 	return cmd
 }
 
@@ -122,11 +129,16 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 // host feeds the engine from standard input until the command is signalled, or the phone has retired.
 func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.Store) error {
 	desk := lines.NewDesk(cmd.OutOrStdout(), newLog(cmd))
+	others := &nearby.Network{
+		Site: engine.Status().Site, Key: engine.Key(), Powered: o.powered, NoMDNS: o.noMDNS, Log: newLog(cmd),
+		Port: cmp.Or(int(o.port), folder.PhonePort(o.dir)), OnPort: func(port int) { folder.NotePhonePort(o.dir, port) },
+	}
 	host := phonehost.Start(engine, phonehost.Config{
 		Store: st, Dial: link.Dialer{}.Dial, Addresses: o.servers, Discover: o.discover(engine),
-		Report: desk.Report, Log: newLog(cmd),
+		DialPeer: others.Dial, FindPeers: others.Find, Report: desk.Report, Log: newLog(cmd),
 	})
 	defer host.Close()
+	defer others.Serve(host)()
 	go func() {
 		if err := desk.Feed(cmd.Context(), cmd.InOrStdin(), host); err != nil {
 			newLog(cmd).Error("cannot read standard input; the phone runs on", "error", err)

@@ -77,6 +77,7 @@ func (r statusReport) print(w io.Writer) error {
 		printCheckpointStanding(t, r.Checkpoint)
 		printRehearsals(t, r.Rehearsals)
 		r.printHolders(t)
+		r.printCarried(t)
 	}
 	for _, warning := range r.Role.Warnings {
 		t.row("warning\t%s", warning)
@@ -90,6 +91,7 @@ func (r statusReport) print(w io.Writer) error {
 	if x := r.Exposure; x != nil {
 		printPromise(t, x)
 		printRoom(t, x)
+		printHubs(t, x)
 		t.row("\nIf the server died now, with no spare and no USB copy:")
 		t.row("  alone\t%d entries lost", x.Server)
 		t.row("  with one phone\tat most %d", x.OnePhone)

@@ -19,6 +19,7 @@
  * @property {boolean} stamping
  * @property {boolean} closed
  * @property {string[]} unheard
+ * @property {number} from_holders
  * @property {string[]} except
  * @property {string[]} damage
  * @property {Phone[]} phones
@@ -49,6 +50,7 @@
  * @property {string} ward
  * @property {boolean} online
  * @property {boolean} heard
+ * @property {string} [known_until]
  * @property {boolean} sending
  * @property {boolean} slow
  * @property {boolean} no_room
@@ -96,6 +98,8 @@
  * @property {string} worst_ward
  * @property {number} away
  * @property {number} uncounted
+ * @property {number} listening
+ * @property {number} hubs
  * @property {number} phones_needed
  * @property {number} phones_needed_for_essentials
  * @property {number} phones_counted

@@ -182,7 +182,7 @@ func (d *director) stride(t float64) float64 {
 }
 
 // hop skips to a time. It makes every write and sync that was due on the way, with the radio's limits lifted, unless
-// a phone has woken with something that a rebuild needs.
+// a phone has woken with something that a rebuild needs. Copies between phones are made too, as far as the time allowed.
 func (d *director) hop(ctx context.Context, to float64) error {
 	if err := d.StopAt(to); err != nil {
 		return err
@@ -193,6 +193,9 @@ func (d *director) hop(ctx context.Context, to float64) error {
 	}
 	d.SetSkipping(true)
 	if err := d.AwaitWrites(ctx, to); err != nil {
+		return err
+	}
+	if err := d.AwaitCopies(ctx); err != nil {
 		return err
 	}
 	patience := hopPatience

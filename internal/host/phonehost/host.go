@@ -1,4 +1,4 @@
-// Package phonehost runs one phone engine: it gives it a link, a clock and a disk.
+// Package phonehost runs one phone engine: it gives it a link to a server, links to other phones, a clock and a disk.
 //
 // A process may run thousands. The package also builds for a browser, so it imports no network code.
 package phonehost
@@ -10,7 +10,9 @@ import (
 	"log/slog"
 	"sync"
 
+	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
@@ -32,6 +34,10 @@ type Config struct {
 	Skip func(url string) bool
 	// Discover, if set, looks for more addresses. It is called over and over while there is no link.
 	Discover func(ctx context.Context) []string
+	// DialPeer, if set, opens links to other phones, so that writes are copied while there is no server.
+	DialPeer transport.Dialer
+	// FindPeers, if set, searches once for other phones that listen.
+	FindPeers func(ctx context.Context) []wire.Hub
 	// Asleep starts the phone asleep.
 	Asleep bool
 	// Report, if set, is given each output that has notices, charts or a hang-up, once it is durable.
@@ -44,7 +50,7 @@ type Config struct {
 type Host struct {
 	cfg     Config
 	stop    context.CancelFunc
-	stopped <-chan struct{}
+	life    context.Context //nolint:containedctx // links that other phones open end with it
 	running sync.WaitGroup
 	input   wake.Signal // the engine may have output
 	woken   wake.Signal // the phone has woken
@@ -54,6 +60,7 @@ type Host struct {
 	mu       sync.Mutex // guards the engine and all below
 	phone    *phone.Phone
 	session  *session // nil without a link
+	peers    map[mesh.Link]*peer
 	asleep   bool
 	flushers []chan struct{}
 	settlers []chan struct{} // like flushers, but they do not wait for a disk that takes nothing
@@ -68,9 +75,10 @@ func Start(p *phone.Phone, cfg Config) *Host {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Host{
-		cfg: cfg, stop: stop, stopped: ctx.Done(), phone: p, asleep: cfg.Asleep,
-		input: wake.New(), woken: wake.New(),
+		cfg: cfg, stop: stop, life: ctx, phone: p, asleep: cfg.Asleep,
+		input: wake.New(), woken: wake.New(), peers: map[mesh.Link]*peer{},
 	}
+	p.Mesh().SetEnabled(cfg.Clock(), cfg.DialPeer != nil && !cfg.Asleep)
 	h.input.Raise()
 	h.running.Go(func() { h.pump(ctx) })
 	h.running.Go(func() { h.stayLinked(ctx) })
@@ -82,6 +90,7 @@ func Start(p *phone.Phone, cfg Config) *Host {
 func (h *Host) Close() {
 	h.stop()
 	h.running.Wait()
+	h.Do(func(p *phone.Phone, now clock.Now) { p.Mesh().SetEnabled(now, false) })
 }
 
 // Do calls f with the engine to itself. What f learns may not be durable until the next Flush.
@@ -109,9 +118,12 @@ func (h *Host) Status() phone.Status {
 }
 
 // SetAwake wakes the phone or puts it to sleep. A sleeping phone does not dial, and drops its link as soon as
-// it has finished what it had begun.
+// it has finished what it had begun. It drops its links with other phones at once.
 func (h *Host) SetAwake(awake bool) {
-	h.Do(func(*phone.Phone, clock.Now) { h.asleep = !awake })
+	h.Do(func(p *phone.Phone, now clock.Now) {
+		h.asleep = !awake
+		p.Mesh().SetEnabled(now, h.cfg.DialPeer != nil && awake)
+	})
 	if awake {
 		h.woken.Raise()
 	}
@@ -127,7 +139,7 @@ func (h *Host) await(ctx context.Context, list *[]chan struct{}) error {
 	select {
 	case <-done:
 		return nil
-	case <-h.stopped:
+	case <-h.life.Done():
 		return ErrClosed
 	case <-ctx.Done():
 		return ctx.Err()

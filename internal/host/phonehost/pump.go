@@ -95,6 +95,7 @@ func (h *Host) carryOut(ctx context.Context, s step) {
 			s.session.out.End()
 		}
 	}
+	h.servePeers(ctx, s.Peers)
 	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || s.Hangup != nil) {
 		h.cfg.Report(s.Output)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"lifeboat/internal/host/discovery"
@@ -96,7 +97,8 @@ func (h *Host) useAddress(ip net.IP) {
 		return
 	}
 	if ip.IsLoopback() {
-		h.web.unannounce, _ = discovery.AnnounceLocally(h.Identity().Site, urls[0]) // without it, a standby needs --peer
+		here := discovery.Found{Address: strings.TrimPrefix(urls[0], "https://")}
+		h.web.unannounce, _ = discovery.AnnounceLocally(discovery.Servers, h.Identity().Site, here) // without it, a standby needs --peer
 		return
 	}
 	id := h.Identity()

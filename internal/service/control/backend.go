@@ -42,6 +42,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	statusCommand.handle(mux, h.status)
 	checkpointCommand.handle(mux, h.checkpoint)
 	coverageCommand.handle(mux, h.coverage)
+	stampedCommand.handle(mux, h.stamped)
 	exposureCommand.handle(mux, h.exposure)
 	wardCommand.handle(mux, h.changeWard)
 	inviteCommand.handle(mux, h.invite)

@@ -1,7 +1,7 @@
 // Package folder knows what is in the data folder of a server or a phone.
 //
 //	server:  identity  store/  shelf/  new (until the site's first term)  control (while it runs)
-//	phone:   phone/
+//	phone:   phone/  port
 package folder
 
 import (
@@ -43,7 +43,9 @@ func OpenPhone(dir string, options diskstore.Options) (*diskstore.Store, error) 
 }
 
 // ErasePhone deletes the store of a phone that has retired, with its key.
-func ErasePhone(dir string) error { return os.RemoveAll(filepath.Join(dir, phoneDir)) }
+func ErasePhone(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, phoneDir)), os.RemoveAll(filepath.Join(dir, portFile)))
+}
 
 func explainLock(err error, dir, owner string) error {
 	if errors.Is(err, durable.ErrLocked) {

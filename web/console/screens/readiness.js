@@ -2,6 +2,7 @@
 import { h } from "../../common/dom.js";
 import { card, table } from "../ui.js";
 import { count, day, duration, moment, number, some } from "../words.js";
+import { carriedCard, hubsCard } from "./copies.js";
 
 /** @import { Exposure, Status, UsbCopy } from "../types.js" */
 
@@ -10,10 +11,12 @@ import { count, day, duration, moment, number, some } from "../words.js";
  * @param {Exposure} exposure
  */
 export const readinessCards = (status, exposure) => [
+  carriedCard(status),
   (exposure.phones_needed > 0 || exposure.warnings.length > 0) && promise(exposure),
   exposure.room && room(exposure.room, exposure.room_until),
   exposure.large_bodies && photos(exposure.large_bodies),
   loss(exposure),
+  hubsCard(exposure),
   replacement(status),
   exposure.ages.length > 0 && copies(exposure),
 ];

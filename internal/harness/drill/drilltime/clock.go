@@ -64,17 +64,23 @@ func (c *Clock) Offset() time.Duration {
 	return time.Duration(c.Now().Wall-time.Now().UnixMilli()) * time.Millisecond
 }
 
-// StopAt moves the calendar on to t, if that is ahead, and has it stand there. With expire, phones' timeouts see the
-// time pass as well, which is right only while no server is there to answer them.
-func (c *Clock) StopAt(t float64, expire bool) {
+// StopAt moves the calendar on to t, if that is ahead, and has it stand there. It returns how far it moved.
+// Phones' timeouts do not see that time pass until Age is called.
+func (c *Clock) StopAt(t float64) (skipped time.Duration) {
 	c.change(func(now float64) {
 		c.set = max(now, t)
 		c.since = time.Time{}
 		c.skipped += c.set - now
-		if expire {
-			c.aged += Seconds(c.set - now)
-		}
+		skipped = Seconds(c.set - now)
 	})
+	return skipped
+}
+
+// Age lets phones' timeouts see some skipped time pass, which is right only while no server is there to answer them.
+func (c *Clock) Age(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.aged += d
 }
 
 // Skipped is how many seconds the calendar has been moved on, in all.

@@ -95,7 +95,7 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 // keepTime holds the phones' calendar to the timetable until ctx ends.
 func (c *crew) keepTime(ctx context.Context) {
 	for drilltime.Pause(ctx, liveBeat) == nil {
-		c.clock.StopAt(c.site.T(c.now()), false)
+		c.clock.StopAt(c.site.T(c.now()))
 		c.clock.Run()
 	}
 }

@@ -3,6 +3,7 @@ package gauge
 import (
 	"slices"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/pool"
 	"lifeboat/internal/model/event"
@@ -11,13 +12,14 @@ import (
 // A debt is what a set of phones could recover when the server started, and the server has yet to show.
 type debt struct {
 	yield    pool.Yield
-	outboxes map[event.ID]bool
+	outboxes map[event.ID]bool // with the writes that are carried for absent authors
 
 	// What is left.
 	bodies    event.Spans
 	recent    event.Spans // those of the bodies that count as essentials by their age
 	essential event.Spans
 	unstamped []event.ID
+	carried   stretch.Ranges
 
 	// When each part was cleared.
 	essentialsAt, paidAt float64
@@ -33,9 +35,16 @@ func newDebt(yield pool.Yield, phones []pool.Holding, recent event.Spans) *debt 
 		for _, id := range h.Outbox {
 			d.outboxes[id] = true
 		}
+		d.carried = d.carried.Union(h.Carried)
+	}
+	for id := range d.carried.All() {
+		d.outboxes[id] = true
 	}
 	return d
 }
+
+// waiting counts the writes that have yet to be stamped.
+func (d *debt) waiting() int { return len(d.unstamped) + d.carried.Len() }
 
 // settle strikes off what the reading and the book show. Each list is struck from the front, so a debt costs its
 // length in all, and not at every reading.
@@ -47,10 +56,11 @@ func (d *debt) settle(r Reading, book *logbook.Book) {
 		w, known := book.Find(id)
 		return !known || w.SetAside || w.Position.Term != 0 && r.Held.Has(w.Position)
 	})
-	if len(d.recent)+len(d.essential)+len(d.unstamped) == 0 {
+	d.carried = d.carried.Minus(r.Delivered)
+	if len(d.recent)+len(d.essential)+d.waiting() == 0 {
 		d.essentialsAt = min(d.essentialsAt, r.T)
 	}
-	if len(d.bodies)+len(d.unstamped) == 0 {
+	if len(d.bodies)+d.waiting() == 0 {
 		d.paidAt = min(d.paidAt, r.T)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/machine"
 	"lifeboat/internal/harness/drill/pool"
@@ -26,6 +27,7 @@ type Reading struct {
 	Spare     bool           // it follows another server
 	Held      event.Spans    // verified, durable and readable
 	Essential event.Spans    // the same, for the essential kinds at these positions; it includes Held
+	Delivered stretch.Ranges // the carried writes of absent authors that it has stamped
 	Air       radio.Counters // of all the scenario's channels
 	Skipped   float64        // seconds that the drill has skipped so far
 	Fetched   int64          // bytes of history and outboxes that phones have sent it
@@ -41,8 +43,9 @@ type Phone struct {
 
 // A Gauge is safe for concurrent use.
 type Gauge struct {
-	book   *logbook.Book
-	recent event.Spans // the positions whose bodies all count as essentials
+	book    *logbook.Book
+	recent  event.Spans    // the positions whose bodies all count as essentials
+	orphans stretch.Ranges // the writes that are carried for absent authors
 
 	mu         sync.Mutex
 	accounts   map[int]*account
@@ -69,9 +72,10 @@ type Gauge struct {
 func New(book *logbook.Book, t float64, phones []Phone) *Gauge {
 	g := &Gauge{
 		book: book, recent: book.Positions(t - recentS).Minus(book.Large()), accounts: map[int]*account{}, excused: map[int]bool{},
-		charts: chartsInUse(book, t), opened: logbook.Never,
+		charts: chartsInUse(book, t), opened: logbook.Never, orphans: orphansOf(phones),
 	}
 	for _, p := range phones {
+		p.Held.Carried = p.Held.Carried.Intersect(g.orphans) // the rest is owed by its authors
 		g.accounts[p.N] = newAccount(p, book)
 	}
 	g.reckonAll()
@@ -99,7 +103,7 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 	}
 	g.awake.settle(r, g.book)
 	g.came.settle(r, g.book)
-	unstamped := 0
+	unstamped := g.awake.carried.Len()
 	unsafe := 0
 	for _, a := range g.accounts {
 		a.settle(r, g.book)
@@ -145,7 +149,7 @@ func (g *Gauge) track(r Reading, unstamped, unsafe int) {
 	lacking := g.awake.yield.Bodies.Minus(r.Held).Len() + unstamped
 	owed := g.everything.Bodies.Minus(r.Held).Len() + g.everything.Essential.Minus(r.Essential).Len()
 	for _, a := range g.accounts {
-		owed += len(a.part.unstamped)
+		owed += a.part.waiting()
 	}
 	if owed != g.owed {
 		g.advanced = time.Now()

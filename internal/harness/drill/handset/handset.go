@@ -37,6 +37,7 @@ type Config struct {
 	Book      Recorder
 	Dial      transport.Dialer
 	Discover  func(context.Context) []string
+	Peers     Peers
 	Durable   bool // its store waits for the device, because the machine itself may lose power
 }
 
@@ -72,6 +73,8 @@ type Handset struct {
 	host   *phonehost.Host // nil while it is off
 	awake  bool
 	peak   int64
+
+	stopListening func() error // nil for a phone that does not listen
 }
 
 // New makes a handset that is off.
@@ -103,14 +106,23 @@ func (h *Handset) Boot(invitation *wire.Invitation) error {
 	engine.TakeShortcuts(h.cfg.Shortcuts)
 	h.store = st
 	h.engine = engine
-	h.serve()
-	return nil
+	return h.serve()
 }
 
-func (h *Handset) serve() {
+func (h *Handset) serve() error {
 	h.host = phonehost.Start(h.engine, phonehost.Config{
 		Store: h.store, Dial: h.cfg.Dial, Discover: h.cfg.Discover, Clock: h.now, Asleep: !h.awake, Report: h.report,
+		DialPeer: h.cfg.Peers.Dial, FindPeers: h.cfg.Peers.Find,
 	})
+	return h.listen()
+}
+
+// halt stops the host, and leaves the store open.
+func (h *Handset) halt() {
+	if h.stopListening != nil {
+		_ = h.stopListening() // it only closes connections
+	}
+	h.host.Close()
 }
 
 func (h *Handset) now() clock.Now {
@@ -136,7 +148,7 @@ func (h *Handset) stop(leave func(*diskstore.Store) error) error {
 	if h.host == nil {
 		return nil
 	}
-	h.host.Close()
+	h.halt()
 	h.host = nil
 	h.engine = nil
 	h.notePeak()

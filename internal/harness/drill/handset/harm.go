@@ -10,14 +10,14 @@ import (
 const diskPage = 4096
 
 // CopyTo copies the phone's folder as it is at one instant.
-func (h *Handset) CopyTo(dir string) error {
+func (h *Handset) CopyTo(dir string) (err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.host == nil {
 		return errors.New("the phone is gone")
 	}
-	h.host.Close()
-	defer h.serve()
+	h.halt()
+	defer func() { err = errors.Join(err, h.serve()) }()
 	h.store.SetNoSync(false)
 	defer h.store.SetNoSync(true)
 	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(h.cfg.Dir)))

@@ -1,6 +1,8 @@
 package handset
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -19,21 +21,21 @@ func (h *Handset) Whole() (whole event.Spans) {
 // Holding reads what the phone holds. A slice must be decoded to see what is in it, so those that lie within
 // known, which the caller has found entire elsewhere, are passed over.
 func (h *Handset) Holding(known event.Spans) (held pool.Holding) {
-	var slices []runstore.Item
+	var sliced []runstore.Item
 	h.do(func(p *phone.Phone, _ clock.Now) {
 		runs := p.RunStore().Holdings()
-		held = pool.Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
+		held = pool.Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole, Carried: slices.Clone(p.Carried().IDs())}
 		addOutbox(&held, p.Outbox())
 		held.Shares = append(held.Shares, p.Shares().Items()...)
 		held.Enrolment, _ = phone.IDOf(h.store) // a phone that runs has an identity
 		for _, it := range p.RunStore().Items() {
 			if it.Parts.Has(run.Sliced) && !known.Covers(it.Span) {
-				slices = append(slices, it)
+				sliced = append(sliced, it)
 			}
 		}
 	})
 	var bodies, essential []event.Span
-	for _, it := range slices {
+	for _, it := range sliced {
 		for _, e := range h.read(it) {
 			if e.Body != nil {
 				bodies = append(bodies, e.Position.Span())

@@ -61,7 +61,7 @@ func (p *past) play(ctx context.Context) error {
 			p.Say("history: %d of %d writes", played, max(played, p.Writes))
 		}
 	}
-	p.clock.StopAt(p.Until, false)
+	p.clock.StopAt(p.Until)
 	p.Say("history: the last sync")
 	// No page will replace this tail. Uncompressed, it would push a small phone's whole readable window out.
 	if err := p.server.Do(ctx, func(s *server.Server) { s.SetHasty(false) }); err != nil {
@@ -74,7 +74,7 @@ func (p *past) playRound(ctx context.Context, r round) error {
 	if r.err != nil {
 		return r.err
 	}
-	p.clock.StopAt(r.end, false)
+	p.clock.StopAt(r.end)
 	err := wake.Each(ctx, r.batches, writersAtOnce, p.write)
 	if err == nil && r.sync {
 		err = p.syncAll(ctx)
@@ -187,7 +187,7 @@ func (p *past) syncAll(ctx context.Context) error {
 	// Custody goes to whoever syncs first, so an order by number would leave the last channels' phones with none.
 	turns := rand.New(rand.NewPCG(p.Scenario.Seed, math.Float64bits(p.clock.T())))
 	turns.Shuffle(len(here), func(i, j int) { here[i], here[j] = here[j], here[i] })
-	p.clock.StopAt(p.clock.T()+0.001, false) // so that an earlier sync cannot be taken for this one
+	p.clock.StopAt(p.clock.T() + 0.001) // so that an earlier sync cannot be taken for this one
 	began := p.clock.Now().Wall
 	atOnce := syncersAtOnce
 	if p.syncsSeldom() {

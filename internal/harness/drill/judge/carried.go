@@ -3,7 +3,7 @@ package judge
 import (
 	"slices"
 
-	"lifeboat/internal/harness/drill/pool"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
@@ -15,11 +15,11 @@ type carrier struct {
 
 // Carried records what a phone holds for others just before a server starts. That server, and any later one, may not
 // say whole without those writes.
-func (r *Record) Carried(phone int, carried []pool.Range) {
+func (r *Record) Carried(phone int, carried stretch.Ranges) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Moments++
-	for id := range pool.IDs(carried) {
+	for id := range carried.All() {
 		if n := r.find(id); n != 0 && r.Writes[n].Carrier.Since == 0 {
 			r.Writes[n].Carrier = carrier{Since: r.Moments, Phone: int32(phone), Life: r.Phones[phone].Life}
 		}
@@ -44,7 +44,7 @@ func (t *trial) countCopied(held []holding) {
 	for _, disks := range byEnrolment {
 		enrolment++
 		for _, d := range disks {
-			for _, id := range slices.AppendSeq(slices.Clone(d.Outbox), pool.IDs(d.Carried)) {
+			for _, id := range slices.AppendSeq(slices.Clone(d.Outbox), d.Carried.All()) {
 				n := t.find(id)
 				held[n].reachable = held[n].reachable || d.Reachable
 				if lastCounted[n] != enrolment && !d.Bodies.Has(t.Writes[n].Position) {

@@ -67,7 +67,7 @@ func (s *site) copied(author int, holders ...int) event.Entry {
 	e := s.write(author)
 	s.Disks[author].Outbox = append(s.Disks[author].Outbox, e.ID)
 	for _, n := range holders {
-		s.Disks[n].Carried = append(s.Disks[n].Carried, pool.Range{First: e.ID, Last: e.ID.Counter})
+		s.Disks[n].Carried.Add(e.ID)
 	}
 	s.Told(e.ID, event.Copied, event.Position{})
 	return e

@@ -9,16 +9,17 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
 // A Holding is what is on one phone's disk at one moment.
 type Holding struct {
-	Index     event.Spans // entries that it can name
-	Essential event.Spans // entries whose bodies it has, if they are of an essential kind
-	Bodies    event.Spans // entries whose bodies it has, in runs or in its outbox
-	Outbox    []event.ID  // its own writes that are not yet safe
-	Carried   []Range     // other phones' writes that it holds until a server releases them
+	Index     event.Spans    // entries that it can name
+	Essential event.Spans    // entries whose bodies it has, if they are of an essential kind
+	Bodies    event.Spans    // entries whose bodies it has, in runs or in its outbox
+	Outbox    []event.ID     // its own writes that are not yet safe
+	Carried   stretch.Ranges // other phones' writes that it holds until a server releases them
 
 	// Shares is the symbols that it has, in order. They were made for Enrolment. A clone has the same ones over again.
 	Shares    []share.Item

@@ -56,7 +56,7 @@ func (s *Stage) newPhone(n int) *Phone {
 	p.Handset = handset.New(handset.Config{
 		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n), Shortcuts: phone.Shortcuts{Unfold: s.pages.Unfold},
 		Clock: s.Clock, Book: s.Site.Book,
-		Dial: p.dial, Discover: s.discover,
+		Dial: p.dial, Discover: s.discover, Peers: p.peerConfig(),
 	})
 	return p
 }

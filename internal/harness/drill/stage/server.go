@@ -185,14 +185,19 @@ func (s *Stage) Crashed() (err error) {
 }
 
 // StopAt moves every calendar on to t, and stops the drill's. With no server to answer them, the phones' timeouts
-// run out too.
+// will see that time pass too: some of it in AwaitCopies, and the rest at Run.
 func (s *Stage) StopAt(t float64) error {
-	s.Clock.StopAt(t, len(s.Live()) == 0)
+	s.lastSkip = s.Clock.StopAt(t)
+	s.Air.Skip(s.lastSkip)
+	if len(s.Live()) == 0 {
+		s.unaged += s.lastSkip
+	}
 	return s.setServerClocks()
 }
 
 // Run has the drill's calendar go on. Those of the servers, which did not stop, are put right.
 func (s *Stage) Run() error {
+	s.age(s.unaged)
 	s.Clock.Run()
 	return s.setServerClocks()
 }

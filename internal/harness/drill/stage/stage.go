@@ -46,7 +46,9 @@ type Stage struct {
 	strangers  []*stranger
 	writer     *writer
 	lastToDie  *lastWord
-	harmed     atomic.Int32 // phones lost, wiped, restored, corrupted or squeezed
+	harmed     atomic.Int32  // phones lost, wiped, restored, corrupted or squeezed
+	lastSkip   time.Duration // how far the latest hop went
+	unaged     time.Duration // the part of that which the phones' timers have yet to see
 	skipping   atomic.Bool
 
 	ctx     context.Context //nolint:containedctx // the life of the goroutines below

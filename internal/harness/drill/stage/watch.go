@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/gauge"
 	"lifeboat/internal/harness/drill/judge"
@@ -44,10 +46,15 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	if err != nil {
 		return
 	}
+	stamper := server
+	if c.State == control.Spare {
+		stamper = cmp.Or(s.Leader(), server)
+	}
+	delivered := server.delivered(ctx, stamper)
 	r := gauge.Reading{
 		T: s.Clock.T(), State: string(c.State), Term: c.Term, Spare: c.State == control.Spare,
 		Held: c.Held, Essential: c.Essential, Air: s.Traffic(), Skipped: s.Clock.Skipped(),
-		Fetched: server.fetched.Load(), Usage: server.Usage(),
+		Fetched: server.fetched.Load(), Usage: server.Usage(), Delivered: delivered,
 	}
 	s.Site.Book.Judge.Claimed(server.mark, judge.Status{State: r.State, Events: c.Events, Missing: c.Missing})
 	if server.Gauge != nil && server.Gauge.Observe(r) && !r.Spare {
@@ -67,6 +74,16 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	if r.Term != 0 && !slices.Contains(server.stamped, r.Term) {
 		server.stamped = append(server.stamped, r.Term)
 	}
+}
+
+// delivered asks the server, or a spare's leader, which carried writes of absent authors it has stamped by now.
+func (server *Server) delivered(ctx context.Context, stamper *Server) stretch.Ranges {
+	known := server.Last().Delivered
+	if server.Gauge == nil || len(server.Gauge.Undelivered()) == 0 {
+		return known
+	}
+	fresh, _ := stamper.Machine.Stamped(ctx, server.Gauge.Undelivered()) // one that cannot answer has claimed nothing
+	return known.Union(fresh)
 }
 
 // Last is the latest reading.

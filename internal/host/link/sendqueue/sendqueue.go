@@ -14,7 +14,8 @@ const Limit = 32 << 20
 
 // A Queue writes messages to its sink in order. It has a goroutine only while it has something to write.
 type Queue struct {
-	sink Sink
+	sink  Sink
+	limit int
 
 	mu      sync.Mutex
 	waiting [][]byte
@@ -24,7 +25,10 @@ type Queue struct {
 }
 
 // New returns an empty queue.
-func New(sink Sink) *Queue { return &Queue{sink: sink} }
+func New(sink Sink) *Queue { return NewLimited(sink, Limit) }
+
+// NewLimited is New with another limit.
+func NewLimited(sink Sink, limit int) *Queue { return &Queue{sink: sink, limit: limit} }
 
 // Send queues some messages, and returns at once. If they cannot be delivered, the sink is closed.
 func (q *Queue) Send(messages ...[]byte) {
@@ -32,7 +36,7 @@ func (q *Queue) Send(messages ...[]byte) {
 	defer q.mu.Unlock()
 	switch {
 	case q.ended, len(messages) == 0:
-	case q.bytes+size(messages) > Limit:
+	case q.bytes+size(messages) > q.limit:
 		q.abandon()
 	default:
 		q.waiting = append(q.waiting, messages...)

@@ -1,0 +1,40 @@
+package handset
+
+import (
+	"context"
+	"net"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
+)
+
+// Peers is how a handset meets other phones. With the zero value it meets none.
+type Peers struct {
+	Dial    transport.Dialer
+	Listen  func() net.Listener              // nil for a browser
+	Find    func(context.Context) []wire.Hub // likewise
+	Powered bool
+}
+
+// listen has a native phone answer others until it is turned off.
+func (h *Handset) listen() (err error) {
+	if h.cfg.Peers.Listen == nil {
+		return nil
+	}
+	listener := h.cfg.Peers.Listen()
+	h.host.Listening([]string{listener.Addr().String()}, h.cfg.Peers.Powered)
+	h.stopListening, err = link.AnswerPhones(listener, h.host.Answer)
+	return err
+}
+
+// Announcement is what the phone answers to a search by mDNS, and whether it answers.
+func (h *Handset) Announcement() (self wire.Hub, answers bool) {
+	h.use(func(host *phonehost.Host) { self, answers = host.Announcement() })
+	return self, answers
+}
+
+// Tick has the engine look at its timers now.
+func (h *Handset) Tick() { h.do((*phone.Phone).Tick) }

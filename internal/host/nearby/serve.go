@@ -1,0 +1,116 @@
+package nearby
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/wake"
+)
+
+const checkNetworksEvery = time.Second
+
+// Serve answers other phones for a host until stop is called. It follows the machine from one network to the next.
+func (n *Network) Serve(host *phonehost.Host) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { n.keepListening(ctx, host) })
+	return func() {
+		cancel()
+		serving.Wait()
+	}
+}
+
+func (n *Network) keepListening(ctx context.Context, host *phonehost.Host) {
+	for warned := false; ctx.Err() == nil; {
+		if err := n.listen(ctx, host); err != nil {
+			if !warned {
+				n.Log.Warn("other phones cannot connect to this one; it still connects to them", "error", err)
+			}
+			warned = true
+			wake.After(ctx, checkNetworksEvery)
+		}
+	}
+}
+
+// listen keeps one socket open, until ctx ends or the phone's servers move onto or off loopback.
+func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
+	beyondLoopback := discovery.OnNetwork(host.ServerAddresses())
+	n.beyondLoopback.Store(beyondLoopback)
+	var ip net.IP // every address
+	if !beyondLoopback {
+		ip = net.IPv4(127, 0, 0, 1)
+	}
+	listener, err := n.openPort(ip)
+	if err != nil {
+		return err
+	}
+	stop, err := link.AnswerPhones(listener, host.Answer)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer stop() //nolint:errcheck // it only closes sockets
+	var current announcement
+	defer current.end()
+	for servers := host.ServerAddresses(); discovery.OnNetwork(servers) == beyondLoopback; servers = host.ServerAddresses() {
+		addresses := []string{listener.Addr().String()}
+		if beyondLoopback {
+			addresses = bestAddresses(machineNetworks(), servers, n.Port)
+		}
+		host.Listening(addresses, n.Powered)
+		if self, answers := host.Announcement(); !answers || n.NoMDNS {
+			current.end()
+		} else if text := textOf(self); !slices.Equal(text, current.text) {
+			current.end()
+			current = n.announce(ip, text)
+		}
+		if !wake.After(ctx, checkNetworksEvery) {
+			break
+		}
+	}
+	return nil
+}
+
+// openPort listens on the port that other phones remember, or on any other if that one is taken.
+func (n *Network) openPort(ip net.IP) (net.Listener, error) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip, Port: n.Port})
+	if err != nil && n.Port != 0 {
+		n.Log.Warn("this phone's port is not free, so it takes another", "port", n.Port, "error", err)
+		listener, err = net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.Port = listener.Addr().(*net.TCPAddr).Port
+	n.OnPort(n.Port)
+	return listener, nil
+}
+
+// An announcement is what others are being told of this phone. The zero value is none.
+type announcement struct {
+	text []string
+	stop func() error
+}
+
+func (n *Network) announce(ip net.IP, text []string) announcement {
+	instance := discovery.Instance{Service: discovery.Phones, Site: n.Site, Key: n.Key, Port: n.Port, Text: text}
+	if !ip.IsLoopback() {
+		return announcement{text, discovery.Announce(instance, n.Log)}
+	}
+	here := discovery.Found{Address: (&net.TCPAddr{IP: ip, Port: n.Port}).String(), Text: text}
+	stop, _ := discovery.AnnounceLocally(discovery.Phones, n.Site, here) // without it, others learn the address from a server
+	return announcement{text, stop}
+}
+
+func (a *announcement) end() {
+	if a.stop != nil {
+		_ = a.stop() // it only closes sockets, or deletes a hint
+	}
+	*a = announcement{}
+}

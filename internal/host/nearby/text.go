@@ -1,0 +1,50 @@
+package nearby
+
+import (
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/discovery"
+)
+
+// The TXT fields by which others rank a phone as a hub, without connecting to it.
+const (
+	phoneField   = "phone=%08x"
+	poweredField = "powered=1"
+	slowField    = "slow=1"
+)
+
+func textOf(self wire.Hub) []string {
+	text := []string{fmt.Sprintf(phoneField, uint32(self.Phone))}
+	if self.Powered {
+		text = append(text, poweredField)
+	}
+	if self.Slow {
+		text = append(text, slowField)
+	}
+	return text
+}
+
+// hubsIn reads announcements. A phone that is announced on several networks is listed once, with each address.
+func hubsIn(announcements []discovery.Found) (hubs []wire.Hub) {
+	for _, found := range announcements {
+		hub := wire.Hub{Powered: slices.Contains(found.Text, poweredField), Slow: slices.Contains(found.Text, slowField)}
+		named := slices.ContainsFunc(found.Text, func(field string) bool {
+			_, err := fmt.Sscanf(field, phoneField, &hub.Phone)
+			return err == nil
+		})
+		if !named {
+			continue
+		}
+		i := slices.IndexFunc(hubs, func(earlier wire.Hub) bool { return earlier.Phone == hub.Phone })
+		if i < 0 {
+			i = len(hubs)
+			hubs = append(hubs, hub)
+		}
+		if known := hubs[i].Addresses; len(known) < wire.MaxAddresses && !slices.Contains(known, found.Address) {
+			hubs[i].Addresses = append(hubs[i].Addresses, found.Address)
+		}
+	}
+	return hubs
+}
