@@ -158,12 +158,15 @@ func (d *director) dwellOn(action scenario.Action) {
 	}
 }
 
-// tell says, now and then, how each rebuild is going.
+// tell says, now and then, how each rebuild is going, or else the copying between phones.
 func (d *director) tell() {
 	if time.Since(d.said) < 2*time.Second {
 		return
 	}
 	d.said = time.Now()
+	if len(d.Live()) == 0 {
+		d.Say("t=%.1f  no server: %s", d.Clock.T(), d.CopySummary())
+	}
 	for _, server := range d.Live() {
 		d.Say("t=%.1f  server %s: %s", d.Clock.T(), server.Name, server.Summary())
 	}

@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,10 +68,16 @@ func (s *Stage) age(d time.Duration) time.Duration {
 	return d
 }
 
+// CopySummary is one line on how the copying between phones is going.
+func (s *Stage) CopySummary() string {
+	sum := progressOf(s.Phones)
+	return fmt.Sprintf("phones carry %d copies for others, and %d writes are not yet copied", sum.carried, sum.uncopied)
+}
+
 func progressOf(phones []*Phone) (sum copyProgress) {
 	for _, p := range phones {
 		status, _ := p.Status()
-		sum.uncopied += status.Local - status.Copied
+		sum.uncopied += status.Local + status.Stamped - status.Copied
 		sum.carried += status.Carried
 	}
 	return sum
