@@ -28,8 +28,12 @@ func (p *Phone) mergeRoster(pieces []roster.Piece) error {
 // withholdExcluded follows every change of the roster. A run that a revocation excludes cannot be served as history,
 // so it must not count as a copy. It may be all that is left of safe writes, so it is kept until they are reviewed.
 // The duty to keep it stays too, since another revocation of the same server may allow the run after all.
+//
+// A retiring phone does the same with runs that nobody can verify, because a term's opening is lost. No server takes
+// those as history, so review is the only way to hand them over.
 func (p *Phone) withholdExcluded() {
-	if !p.roster.AnyServerRevoked() {
+	retiring := p.self().Retiring
+	if !p.roster.AnyServerRevoked() && !retiring {
 		return
 	}
 	if p.checkpoints.DropRevoked(p.roster) {
@@ -38,7 +42,10 @@ func (p *Phone) withholdExcluded() {
 	if p.directory.DropRevoked(p.roster) {
 		p.reportSoon()
 	}
-	if !p.runStore.Withhold(func(it runstore.Item) bool { return p.roster.Excludes(it.Signer, it.Span, it.Seal) }) {
+	excluded := func(it runstore.Item) bool {
+		return p.roster.Excludes(it.Signer, it.Span, it.Seal) || retiring && !p.roster.CanVerify(it.Signer, it.Span)
+	}
+	if !p.runStore.Withhold(excluded) {
 		return
 	}
 	p.reportSoon()
@@ -65,7 +72,7 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 			continue
 		}
 		r, err := p.runStore.Read(it)
-		if err == nil {
+		if err == nil && p.roster.CanVerify(it.Signer, it.Span) {
 			err = r.Verify(roster.EverSealed{Roster: p.roster})
 		}
 		if err == nil {

@@ -68,9 +68,7 @@ func (f *Fetcher) HasEssentialsOf(block share.Block) bool {
 
 // HasAllOf reports whether a phone's symbols for some positions of one page could add nothing to what is here.
 func (f *Fetcher) HasAllOf(phone event.PhoneID, holding share.Holding, of event.Spans) bool {
-	count := min(holding.Count, share.Half)
-	taken, _ := f.Pile.Taken(of, holding.Layer, phone)
-	if taken >= count || f.Pile.GaveDoubted(of, holding.Layer, phone, count) {
+	if f.Pile.Gave(of, holding.Layer, phone, min(holding.Count, share.Half)) {
 		return true
 	}
 	// A page's own symbols have nothing of a large body that it left out.

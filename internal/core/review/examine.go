@@ -87,10 +87,10 @@ func (s *Salvager) Gather(h *clients.Client, ask *Ask, answer wire.Message) func
 	return func() Gathered { return Gathered{origin: origin{client: h, ask: ask}, runs: runs()} }
 }
 
-// Open returns a job that decodes the gathered runs, but for any from a client that no server of the site sealed.
+// Open returns a job that decodes the gathered runs, but for any that a client has forged.
 func (s *Salvager) Open(g Gathered) func() Opened {
 	if g.client != nil {
-		g.runs = slices.DeleteFunc(g.runs, func(r run.Run) bool { return !s.history.EverSealed(r) })
+		g.runs = slices.DeleteFunc(g.runs, func(r run.Run) bool { return !s.reviewable(g.client, r) })
 	}
 	return func() Opened {
 		opened := Opened{origin: g.origin}
@@ -101,6 +101,16 @@ func (s *Salvager) Open(g Gathered) func() Opened {
 		}
 		return opened
 	}
+}
+
+// reviewable reports whether a client's run may be examined. It needs the seal of one of the site's servers, unless the
+// key for its seal is lost and its phone is retiring. That phone may have the only copy, so the operator must decide.
+func (s *Salvager) reviewable(from *clients.Client, r run.Run) bool {
+	span := r.Seal.Span()
+	if s.history.Roster.CanVerify(r.Seal.Signer(), span) {
+		return s.history.EverSealed(r)
+	}
+	return from.Member.Retiring && !from.Member.Revoked && span.Valid() && span.Page().Covers(span) && r.CheckParts() == nil
 }
 
 // Runs is those that the caller should pass, one by one, to Reseal and to Examine. It then calls Finish.
@@ -128,7 +138,7 @@ func (s *Salvager) Examine(r OpenRun) {
 	for i := range r.entries {
 		e := &r.entries[i]
 		ids[i] = e.ID
-		s.noteUnsalvaged(e)
+		s.noteUnsalvaged(e.Position, e.ID)
 		s.queue.noteVoid(e)
 		if e.Body != nil && !valid.Has(e.Position) && !s.history.HasEvent(e.ID) {
 			s.queue.Hold(&e.Event)

@@ -10,7 +10,8 @@ import (
 // A void position is salvaged once its event is safe in the history, at another position. That goes on the roster, since
 // phones keep their shares of void pages, and a later server may meet too few of those to see what is in them.
 
-// Voided is the positions that clients or this server have, that a revocation keeps out of the history, and that are not salvaged.
+// Voided is the positions that clients, this server or the roster have a sign of, that a revocation keeps out of the history,
+// and that are not salvaged.
 func (s *Salvager) Voided() event.Spans {
 	if len(s.history.Void) == 0 {
 		return nil
@@ -19,7 +20,7 @@ func (s *Salvager) Voided() event.Spans {
 	for _, it := range s.history.Runs.Withheld() {
 		own = append(own, it.Span)
 	}
-	set := event.SpansOf(own...).Intersect(s.history.Void)
+	set := event.SpansOf(own...).Union(s.history.Roster.Traced()).Intersect(s.history.Void)
 	for _, h := range s.clients.All {
 		has := h.Holdings.Index.Union(s.Reported(h)).Union(h.Shares.Spans())
 		set = set.Union(has.Intersect(s.history.Void))
@@ -27,16 +28,17 @@ func (s *Salvager) Voided() event.Spans {
 	return set.Minus(s.history.Roster.Salvaged())
 }
 
-// noteUnsalvaged notes which event an examined entry has, if that is still of interest.
-func (s *Salvager) noteUnsalvaged(e *event.Entry) {
-	if s.history.Void.Has(e.Position) && !s.history.Roster.Salvaged().Has(e.Position) {
-		s.unsalvaged[e.Position] = e.ID
+// noteUnsalvaged notes which event a position has, if the position is void and not yet salvaged.
+func (s *Salvager) noteUnsalvaged(at event.Position, id event.ID) {
+	if s.history.Void.Has(at) && !s.history.Roster.Salvaged().Has(at) {
+		s.unsalvaged[at] = id
 	}
 }
 
 // TakeSalvaged is the positions that have become salvaged, for the caller to put on the roster. The function that it is
 // given says which of some positions are not yet safe.
 func (s *Salvager) TakeSalvaged(unsafe func(event.Spans) event.Spans) event.Spans {
+	s.learnTraces()
 	movedTo := map[event.Position]event.Span{}
 	for at, id := range s.unsalvaged {
 		if stamps := s.history.Provable(id); len(stamps) > 0 {

@@ -30,6 +30,7 @@ type Salvager struct {
 	held       clients.Notes[*clients.Client, exclusions]
 	examined   map[runstore.Mark][]event.ID // the events of each run that has been fetched
 	unsalvaged map[event.Position]event.ID  // those of them at void positions, until they are salvaged
+	reported   bool                         // some client has reported an excluded run
 	examining  bool                         // a job is under way
 	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
 	coded      excludedShares
@@ -48,8 +49,8 @@ type exclusions struct {
 // asked is what one session has been asked for. A new session is asked afresh.
 type asked struct {
 	session  *clients.Session
-	withheld map[runstore.Mark]bool // it did not give these
-	spans    event.Spans            // of a revoked phone, which is not told of revocations and so keeps nothing apart
+	withheld map[runstore.Mark]bool    // it did not give these
+	spans    map[run.Parts]event.Spans // of a revoked phone, which is not told of revocations and so keeps nothing apart
 	coded    [share.LayerCount]event.Spans
 	// A phone that cannot read something leaves it out of its answer, and may be able to later.
 	unanswered, due []*Ask
@@ -59,6 +60,7 @@ type asked struct {
 type Ask struct {
 	marks []runstore.Mark
 	spans event.Spans
+	level run.Parts    // set if it is runs: the parts that they must have
 	layer *share.Layer // set if it is symbols
 }
 
@@ -70,7 +72,7 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 	case a.layer != nil:
 		return &wire.AskSymbols{Read: first, Spans: a.spans, Layer: *a.layer, Count: share.Half, Proofs: true}
 	}
-	return &wire.Ask{Read: first, Spans: a.spans, Level: run.Whole}
+	return &wire.Ask{Read: first, Spans: a.spans, Level: a.level}
 }
 
 // NewSalvager returns a Salvager that puts what is not valid in a queue.
@@ -106,7 +108,11 @@ func (s *Salvager) Quarantine(damage *repair.Log) {
 // NoteReport takes a client's word on the excluded runs that it has.
 func (s *Salvager) NoteReport(h *clients.Client, excluded wire.Excluded) {
 	s.held.Of(h).Excluded = excluded
+	s.reported = s.reported || len(excluded.Marks) > 0
 }
+
+// Needed reports whether the site can have any excluded run. Most sites never do.
+func (s *Salvager) Needed() bool { return s.reported || s.history.Roster.AnyServerRevoked() }
 
 // Reported is the positions of those runs.
 func (s *Salvager) Reported(h *clients.Client) event.Spans { return s.held.Of(h).Spans }
@@ -128,7 +134,7 @@ func (s *Salvager) Busy() bool {
 	if s.examining || len(s.own) > 0 {
 		return true
 	}
-	return s.history.Roster.AnyServerRevoked() && slices.ContainsFunc(s.clients.All, func(h *clients.Client) bool {
+	return s.Needed() && slices.ContainsFunc(s.clients.All, func(h *clients.Client) bool {
 		return !h.Slow() && !h.Member.Revoked && s.wantedOf(h) != nil
 	})
 }
@@ -160,7 +166,23 @@ func (s *Salvager) stillHas(h *clients.Client, ask *Ask) bool {
 	unexamined := func(mark runstore.Mark) bool {
 		return s.examined[mark] == nil && slices.Contains(s.held.Of(h).Marks, mark)
 	}
-	return slices.ContainsFunc(ask.marks, unexamined) || slices.ContainsFunc(ask.spans, h.Holdings.Whole.Overlaps)
+	return slices.ContainsFunc(ask.marks, unexamined) || slices.ContainsFunc(ask.spans, heldOnlyAt(h.Holdings, ask.level).Overlaps)
+}
+
+// levels are the forms in which a phone may hold entries, the fullest first.
+var levels = []run.Parts{run.Whole, run.Index | run.Essential, run.Sliced, run.Index}
+
+// heldOnlyAt is the positions that a phone holds in one of those forms, and not in one that makes it needless.
+func heldOnlyAt(held runstore.Holdings, level run.Parts) event.Spans {
+	switch level {
+	case run.Whole:
+		return held.Whole
+	case run.Index | run.Essential:
+		return held.Essential.Minus(held.Whole)
+	case run.Sliced:
+		return held.Sliced.Minus(held.Whole)
+	}
+	return held.Index.Minus(held.Essential).Minus(held.Sliced)
 }
 
 // wantedOf is what a client should be asked for next, or nil.
@@ -182,8 +204,12 @@ func (s *Salvager) wantedOf(h *clients.Client) *Ask {
 		return &Ask{marks: marks}
 	}
 	void := s.history.Void
-	if spans := h.Holdings.Whole.Intersect(void).Minus(x.spans); h.Member.Revoked && len(spans) > 0 {
-		return &Ask{spans: spans.Within(spans[0].Page())}
+	if h.Member.Revoked {
+		for _, level := range levels {
+			if spans := heldOnlyAt(h.Holdings, level).Intersect(void).Minus(x.spans[level]); len(spans) > 0 {
+				return &Ask{spans: spans.Within(spans[0].Page()), level: level}
+			}
+		}
 	}
 	if !slices.ContainsFunc(void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {
 		return nil
@@ -203,7 +229,10 @@ func (s *Salvager) noteAnswered(h *clients.Client, ask *Ask) {
 		x.coded[*ask.layer] = x.coded[*ask.layer].Union(ask.spans)
 		return
 	}
-	x.spans = x.spans.Union(ask.spans)
+	if x.spans == nil {
+		x.spans = map[run.Parts]event.Spans{}
+	}
+	x.spans[ask.level] = x.spans[ask.level].Union(ask.spans)
 	if slices.ContainsFunc(ask.marks, func(mark runstore.Mark) bool { return s.examined[mark] != nil }) {
 		return
 	}
@@ -254,7 +283,7 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 				stamps, all := s.stampsOf(mark, unawaited)
 				needless[mark] = all && len(unsafe(stamps)) == 0
 				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {
-					s.history.Runs.AddWithheld(s.namesOnly[mark].run)
+					s.keepIndex(s.namesOnly[mark].run)
 				}
 			}
 			if needless[mark] {
@@ -269,11 +298,11 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 }
 
 // stampsOf is where the events of an excluded run are in the history, if it has been examined and they all are.
-// It passes over those of which the run is only a trace.
+// It passes over those of which the run is only a trace, and those that are in the mission's archive.
 func (s *Salvager) stampsOf(mark runstore.Mark, givenUp event.Spans) (_ event.Spans, all bool) {
 	var positions []event.Span
 	for _, id := range s.examined[mark] {
-		if s.isTrace(mark, id, givenUp) {
+		if s.isTrace(mark, id, givenUp) || slices.ContainsFunc(s.history.Ledger.Stamps(id), s.history.Roster.Archived().Has) {
 			continue
 		}
 		stamps := s.history.Provable(id)

@@ -80,6 +80,14 @@ func (s *Salvager) keepShare(given share.Held) {
 	}
 }
 
+// keepIndex stores an excluded run that a phone is about to drop. One that cannot be verified is not stored, since a
+// server believes all that is on its own disk. Its positions are written off, and so stay listed.
+func (s *Salvager) keepIndex(r run.Run) {
+	if s.history.Excludes(runstore.ItemOf(r)) {
+		s.history.Runs.AddWithheld(r)
+	}
+}
+
 // hasBody reports whether an event is in the history, or held for review.
 func (s *Salvager) hasBody(id event.ID) bool {
 	_, inReview := s.queue.sizes[held.Key(id)]

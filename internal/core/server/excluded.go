@@ -9,9 +9,10 @@ import (
 	"lifeboat/internal/model/pack"
 )
 
-// salvage goes on with the runs that a server's revocation excludes. It has one transfer under way at a time.
+// salvage goes on with the runs that a server's revocation excludes, or that a retiring phone has and nobody can verify.
+// It has one transfer under way at a time.
 func (s *Server) salvage() {
-	if !s.roster.AnyServerRevoked() {
+	if !s.rebuild.salvager.Needed() {
 		return
 	}
 	if s.rebuild.salvager.Due(s.now.Mono) {
@@ -38,9 +39,28 @@ func (s *Server) settleSalvaged() {
 		s.makeRoom(len(salvaged.Append(nil)))
 		_ = s.announce(roster.Change{Salvaged: salvaged}) // the term is open, so it cannot fail
 	}
-	for _, release := range s.rebuild.salvager.Releases(unsafe, s.safeWriteOffs()) {
+	if trace := s.rebuild.salvager.TakeUntraced(); trace != nil && !s.roster.Closed() && !s.working() {
+		s.makeRoom(len(pack.Record(trace)))
+		_ = s.announce(roster.Change{Trace: trace}) // the term is open, so it cannot fail
+	}
+	for _, release := range s.rebuild.salvager.Releases(unsafe, s.safeWriteOffs().Union(s.safeTraces())) {
 		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
 	}
+}
+
+// safeTraces is the void positions whose traces on the roster will outlive this server.
+func (s *Server) safeTraces() (positions event.Spans) {
+	traces := s.roster.Traces()
+	if len(traces) == 0 {
+		return nil
+	}
+	witnesses := s.witnesses()
+	for _, trace := range traces {
+		if len(witnesses.Safe(event.Spans{trace.Record.Span()})) > 0 {
+			positions = positions.Union(trace.Positions)
+		}
+	}
+	return positions
 }
 
 // safeWriteOffs is the written-off positions, or none while any act might not outlive this server.

@@ -111,6 +111,7 @@ type rebuildParts struct {
 type upkeepParts struct {
 	compactor *compaction.Compactor
 	repairer  *repair.Repairer
+	signers   *repair.LostSigners
 	accounts  *keeping.Accounts
 	shares    *keeping.Shares
 	large     *keeping.Large
@@ -204,6 +205,7 @@ func (s *Server) loadUpkeep() {
 	u := &s.upkeep
 	u.compactor = compaction.New(s.history, s.cfg.Workers)
 	u.repairer = repair.New(s.now.Mono, s.history, u.compactor, &s.damage)
+	u.signers = repair.FindLostSigners(s.history)
 	u.accounts = keeping.NewAccounts(s.clock, s.history, s.clients, u.compactor, s.terms)
 	u.accounts.LastContact = func(line event.PhoneID) (time.Time, event.Spans) { return s.checkpoints.LastContact(line) }
 	u.large = keeping.NewLarge(u.accounts, s.writes.replicator, s.air.lanes, s.air.sealer)

@@ -28,6 +28,14 @@ func (s *Server) onReread(result repair.Reread) {
 	s.afterRepair(s.upkeep.repairer.FinishReread(result))
 }
 
+// signAgain replaces the seals that phones could not verify. It waits for the first phone's report, since that phone's
+// roster usually has the record that this server's has lost.
+func (s *Server) signAgain() {
+	if s.terms.Durable {
+		s.keepOwn(s.upkeep.signers.SignAgain(s.air.sealer.Signer()))
+	}
+}
+
 // discard sets aside a stored run that could not be read.
 func (s *Server) discard(it runstore.Item, err error) {
 	s.afterRepair(s.upkeep.repairer.Discard(it, err))

@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -83,20 +82,55 @@ func TestALeaversIndexOfVoidEntriesGoesOnceTheirLossIsWrittenOffForGood(t *testi
 }
 
 func TestAPhoneWithOnlyAnIndexOfVoidEntriesCanRetire(t *testing.T) {
-	s, leaver, _, _ := indexOfVoidEntries(t)
+	s, leaver, _, author := indexOfVoidEntries(t)
+	present := s.phones[3:]
 	s.connect(leaver)
 	s.run(2 * time.Second)
 	s.pass(time.Hour)
+	s.unplug(leaver)
 	s.beginRetiring(leaver.Status().Self.Name)
-	_ = s.server.WriteOffGap(s.server.EveryPosition(), true) // refused, since void entries are no gap
-	for range 10 {
-		s.syncAll()
-	}
-	retired := leaver.Status().Self.Retired || heldBy(leaver) == 0 && len(leaver.RunStore().Withheld()) == 0
-	s.replaceFor(s.phones[3:]...)
 	s.run(2 * time.Second)
-	if s.pass(time.Hour); retired && len(s.server.Status().Except) == 0 {
-		t.Fatal("it has erased the last trace of three entries")
+
+	for _, p := range present {
+		s.unplug(p)
 	}
-	knownbug.Expect(t, "N420", retired, "it is still retiring")
+	s.connect(leaver)
+	s.expectExcludedRuns("while no other phone has the trace", leaver)
+	s.connect(present...)
+	s.expectErased(leaver)
+
+	s.replaceFor(present...)
+	s.run(2 * time.Second)
+	s.pass(time.Hour)
+	s.expectException("3 entries that a revoked server stamped")
+
+	s.connect(author)
+	s.run(2 * time.Second)
+	check(t, s.server.AcceptEvents(s.expectReview(3)))
+	s.syncAll()
+	if except := s.server.Status().Except; len(except) > 0 {
+		t.Errorf("the events are back, and it excepts %q", except)
+	}
+}
+
+func TestARevokedPhonesVoidEssentialsComeToReview(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	holder, others := s.phones[0], s.phones[3:]
+	s.syncAll()
+	s.restart()
+	s.connect(s.phones[:3]...)
+	s.run(2 * time.Second)
+	write := pressure(120)
+	must(s.phones[1].Write(s.now, write))
+	write.Kind = "allergy" // the only essential one
+	allergy := must(s.phones[1].Write(s.now, write))
+	s.syncAll()
+	cutDown(holder, run.Index|run.Essential)
+	s.replaceAndRevoke(others)
+	check(t, s.server.Revoke(holder.Status().Self.Name))
+	s.connect(holder)
+	s.run(5 * time.Second)
+	if held := s.expectReview(1); held[0] != allergy {
+		t.Errorf("%v is held", held)
+	}
 }

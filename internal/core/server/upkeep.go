@@ -2,6 +2,7 @@ package server
 
 // tendRoster runs in each Drain of an open term, before any entry is sent to a phone.
 func (s *Server) tendRoster() {
+	s.signAgain()
 	s.considerFounding()
 	s.noteMirrors()
 	s.noteForks()

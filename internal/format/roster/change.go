@@ -59,6 +59,8 @@ type Change struct {
 	Reject []event.ID `cbor:"140,keyasint,omitempty"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.
 	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
+	// Trace lists void entries of which a retiring phone had only the index.
+	Trace *Trace `cbor:"74,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`

@@ -26,6 +26,7 @@ type state struct {
 	closed       bool
 	archived     event.Spans
 	salvaged     event.Spans
+	traces       []RecordedTrace
 	reached      event.Spans
 	revoked      map[trust.Key]Revocation
 	opened       int64
@@ -113,6 +114,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.dismissed = r.dismissed.Union(c.Dismiss)
 	case len(c.Salvaged) > 0:
 		r.salvaged = r.salvaged.Union(c.Salvaged)
+	case c.Trace != nil:
+		r.traces = append(r.traces, RecordedTrace{Trace: *c.Trace, Record: at})
 	case len(c.Vouch) > 0:
 		r.vouch(c.Vouch)
 	case len(c.Forgery) > 0:

@@ -331,8 +331,9 @@ func (p *Pile) Taken(of event.Spans, layer Layer, phone event.PhoneID) (least, m
 	return least, most
 }
 
-// GaveDoubted reports whether a phone has given so many symbols for all of some positions of one page, in shares that failed their proofs.
-func (p *Pile) GaveDoubted(of event.Spans, layer Layer, phone event.PhoneID, count int) bool {
+// Gave reports whether a phone has given so many symbols for each of some positions of one page. Shares that failed their
+// proofs count, since the phone has no others. A page that is sealed in parts may have come partly in each way.
+func (p *Pile) Gave(of event.Spans, layer Layer, phone event.PhoneID, count int) bool {
 	if g := p.pages[pageLayer{of[0].Page(), layer}]; g != nil {
 		for block, given := range g.failed[phone] {
 			if given >= count {
@@ -340,7 +341,11 @@ func (p *Pile) GaveDoubted(of event.Spans, layer Layer, phone event.PhoneID, cou
 			}
 		}
 	}
-	return len(of) == 0
+	if len(of) == 0 {
+		return true
+	}
+	least, _ := p.Taken(of, layer, phone)
+	return least >= count
 }
 
 // Lengths gives the length of each share that has come for any of some positions of one page, in no order.

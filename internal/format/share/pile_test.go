@@ -138,7 +138,7 @@ func TestADoubtedShareOutlivesARestart(t *testing.T) {
 		t.Fatal("a spoiled share has decoded")
 	}
 	p.Add(0, held[2].Phone, held[2].Share, keys)
-	if !p.GaveDoubted(event.Spans{held[2].Share.Block.Span}, Rest, held[2].Phone, Half) {
+	if !p.Gave(event.Spans{held[2].Share.Block.Span}, Rest, held[2].Phone, Half) {
 		t.Fatal("the share is not known to have come")
 	}
 	p = OpenPile(disk)

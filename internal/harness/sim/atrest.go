@@ -138,15 +138,24 @@ func (w *World) probeSeen() (err error) {
 	return errors.Join(err, w.waitFor(patience, w.quiet))
 }
 
-// awaitSyncs has some phones sync, and demands that each comes to an end.
+// awaitSyncs has some phones sync, and demands that each comes to an end. A revoked phone is given no sync, and its
+// revocation may reach the leader from another server during the wait.
 func (w *World) awaitSyncs(phones []*device) error {
 	asked := w.now
 	for _, d := range phones {
 		d.app.engine.Sync(w.clock(d.offset))
 	}
 	w.wait(2*w.syncPeriod + w.fsync)
+	waiting := func(d *device) bool {
+		if chief := w.chief(); chief != nil {
+			if m, _ := chief.core.Roster().Member(d.id); m.Revoked {
+				return false
+			}
+		}
+		return d.app != nil && d.app.syncEnded <= asked
+	}
 	return w.waitFor(patience, func() error {
-		if i := slices.IndexFunc(phones, func(d *device) bool { return d.app != nil && d.app.syncEnded <= asked }); i >= 0 {
+		if i := slices.IndexFunc(phones, waiting); i >= 0 {
 			return fmt.Errorf("%w: %s does not finish a sync", check.ErrWaited, phones[i].name)
 		}
 		return nil

@@ -28,7 +28,6 @@ func heldBy(snapshot *server.Snapshot) (held event.Spans) {
 
 func (w *World) saveArchive(l line) {
 	w.ending = true
-	w.excusesNone = w.excusesNone || l.options["excuse"] == "none"
 	w.asOperator(func(chief *leader) error {
 		snapshot := chief.committed().Snapshot()
 		if snapshot.Standing().Unsettled() {
@@ -71,12 +70,6 @@ func (c *client) checkErasure() {
 	if err := w.record.Includes(w.archived, claim); err != nil {
 		w.record.Fail(fmt.Errorf("%w; that is of the archive, and %s erases itself", err, c.name))
 	}
-}
-
-// hasWhatNoArchiveCan is the limit in docs/closing.md: the phone has the bodies of a term whose opening is lost.
-func (d *device) hasWhatNoArchiveCan(chief *leader) bool {
-	held := d.app.engine.RunStore().Holdings().Whole.Minus(chief.core.Roster().Archived())
-	return slices.ContainsFunc(held, func(span event.Span) bool { return d.world.forgotten(span.Term) })
 }
 
 // finishClosing ends every fault, and demands that every phone erases itself.
@@ -140,7 +133,6 @@ func (w *World) awaitErasures() error {
 		}
 		// A copy is not retired with its original.
 		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] })
-		left = slices.DeleteFunc(left, func(d *device) bool { return !w.excusesNone && d.hasWhatNoArchiveCan(chief) })
 		if len(left) == 0 {
 			return nil
 		}

@@ -53,10 +53,9 @@ type World struct {
 
 	reached map[Case]bool
 
-	ending      bool          // the operator has begun to close the mission
-	excusesNone bool          // every phone must then erase itself, whatever it has
-	archive     *archive      // the last
-	archived    []event.Entry // in those that have closed it
+	ending   bool          // the operator has begun to close the mission
+	archive  *archive      // the last
+	archived []event.Entry // in those that have closed it
 
 	forgetful map[event.PhoneID]bool // phones that may have lost part of their roster, or that an operator has given up
 	doneActs  []doneAct

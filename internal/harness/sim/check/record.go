@@ -227,9 +227,11 @@ func (r *Record) asWritten(e event.Event, w *write) event.Event {
 
 // sameEvent compares all but an absent body. A server chooses the time of a write that no phone made.
 func sameEvent(got, want event.Event) bool {
-	if got.Body == nil {
-		want.Body = nil
+	if got.Body != nil && !bytes.Equal(got.Body, want.Body) {
+		return false
 	}
+	got.Body = nil // bodies can be large, so they are not copied into the encodings
+	want.Body = nil
 	if want.ID.Phone == 0 {
 		want.Time = got.Time
 		want.Seen = got.Seen
