@@ -161,6 +161,7 @@ func (h *Host) Run(ctx context.Context) error {
 	err := h.takeRoles(ctx, startCopy)
 	stopWatching()
 	watcher.Wait()
+	h.rehearsals.close()
 	stopCopy()
 	h.peers.Close()
 	h.web.close()

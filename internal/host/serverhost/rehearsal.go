@@ -53,7 +53,9 @@ type RehearsalProgress struct {
 
 // rehearsals is a host's. Only one runs at a time.
 type rehearsals struct {
-	turn chan struct{} // holds a token while one runs
+	turn     chan struct{}   // holds a token while one runs
+	stopping context.Context // ends when the server stops
+	stop     context.CancelFunc
 
 	mu    sync.Mutex
 	state Rehearsals
@@ -68,8 +70,15 @@ func (r *rehearsals) update(change func(*Rehearsals)) Rehearsals {
 
 func (h *Host) openRehearsals() {
 	h.rehearsals.turn = make(chan struct{}, 1)
+	h.rehearsals.stopping, h.rehearsals.stop = context.WithCancel(context.Background())
 	h.folder.LoadRehearsals(&h.rehearsals.state)
 	_ = h.folder.ClearScratch() // the next rehearsal tries again
+}
+
+// close ends any rehearsal and waits for it, since it writes in the data folder. It keeps the turn, so no other can begin.
+func (r *rehearsals) close() {
+	r.stop()
+	r.turn <- struct{}{}
 }
 
 // Rehearsals says whether one is running, and how the latest went.
@@ -89,6 +98,9 @@ func (h *Host) StartRehearsal(ctx context.Context) {
 }
 
 func (h *Host) rehearse(ctx context.Context, sample bool) (Rehearsal, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.rehearsals.stopping, cancel)()
 	select {
 	case h.rehearsals.turn <- struct{}{}:
 		defer func() { <-h.rehearsals.turn }()
