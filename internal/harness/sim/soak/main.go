@@ -2,17 +2,20 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"regexp"
 	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lifeboat/internal/harness/sim"
@@ -90,15 +93,18 @@ func (t *tally) add(w *sim.World) {
 	}
 }
 
-// soak stops early at a failure that has some words, unless there are none.
+// soak stops early at a failure that has some words, unless there are none. An interrupt stops it too, and
+// it then reports on the schedules that it has played.
 func soak(first, count uint64, until string) error {
 	reached := tally{cases: map[sim.Case]int{}}
 	var next, played, failures atomic.Uint64
 	var workers sync.WaitGroup
 	start := time.Now()
+	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
+			for n := next.Add(1) - 1; n < count && interrupted.Err() == nil; n = next.Add(1) - 1 {
 				played.Add(1)
 				if w, err := sim.Play(sim.Draw(first+n), nil); err == nil {
 					reached.add(w)
