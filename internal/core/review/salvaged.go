@@ -22,6 +22,9 @@ func (s *Salvager) Voided() event.Spans {
 	}
 	set := event.SpansOf(own...).Union(s.history.Roster.Traced()).Intersect(s.history.Void)
 	for _, h := range s.clients.All {
+		if h.Mirror != nil && h.Member.Revoked {
+			continue // this is the revoked server's own report, from when it was a spare, and it can be asked nothing more
+		}
 		has := h.Holdings.Index.Union(s.Reported(h)).Union(h.Shares.Spans())
 		set = set.Union(has.Intersect(s.history.Void))
 	}
