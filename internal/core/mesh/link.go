@@ -216,10 +216,8 @@ func (m *Mesh) shareRoster(l *link) {
 	if l.twin != nil || len(vector.Minus(l.rosterSent)) == 0 {
 		return
 	}
-	for pieces := m.cfg.Roster.Beyond(l.rosterSent); len(pieces) > 0; {
-		some := wire.Fitting(pieces)
-		m.send(l, &wire.Roster{Pieces: some})
-		pieces = pieces[len(some):]
+	for _, message := range wire.Rosters(m.cfg.Roster.Beyond(l.rosterSent)) {
+		m.send(l, message)
 	}
 	l.rosterSent = l.rosterSent.Union(vector)
 }

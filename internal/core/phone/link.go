@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -50,6 +51,7 @@ type link struct {
 	reportDue   bool
 	reported    []byte             // the encoded inventory of the last report; nil if the next must have one
 	remnants    []runstore.Remnant // as they were last listed
+	fromPeers   roster.Vector      // the records that other phones have brought, and that the server may lack
 	carriedTold int                // the version of the carried writes that the server was last told of, or zero
 	listening   wire.Listening     // as it was last sent
 	syncing     bool
@@ -208,6 +210,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.unanswered = 0
 	l.syncing = false
 	l.reportDue = true
+	p.passOnRoster()
 	p.reportCarried() // ahead of the report, on which the phone may be taken as heard
 	p.report(now)
 	return nil

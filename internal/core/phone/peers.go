@@ -1,7 +1,7 @@
 package phone
 
 import (
-	"errors"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/mesh"
@@ -17,8 +17,6 @@ import (
 // A server that has not answered a ping for this long, beyond what is usual on its link, may be gone. The phone starts to
 // copy to its peers then, well before it would hang up.
 const unservedAfter = time.Second
-
-var errRosterAhead = errors.New("another phone has brought records of the roster that the server may lack")
 
 // Mesh is the phone's dealings with other phones. Its host reports their links to it, and then calls Drain.
 func (p *Phone) Mesh() *mesh.Mesh { return p.mesh }
@@ -79,17 +77,34 @@ func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
 
 func (m meshed) CarryLimit() int64 { return m.p.carryLimit() }
 
-// MergeRoster takes records from a peer. A server has every record that its phones had when it admitted them, and its claim
-// of "whole" rests on that. So a phone that gains one from outside its server's own term goes through the handshake again.
 func (m meshed) MergeRoster(pieces []roster.Piece) error {
 	p := m.p
 	before := p.roster.Vector()
 	err := p.mergeRoster(pieces)
-	for _, gained := range p.roster.Vector().Minus(before) {
-		opener, _ := p.roster.ServerOf(gained.Term)
-		if l := p.link; l != nil && l.server != nil && (opener != *l.server || gained.Term < max(l.term, l.serversTerm)) {
-			p.hangUp(errRosterAhead)
-		}
+	if l := p.link; l != nil && l.server != nil {
+		l.fromPeers = l.fromPeers.Union(p.roster.Vector().Minus(before))
 	}
 	return err
+}
+
+// passOnRoster gives the server the records that peers have brought since the handshake. It must have all that its phones
+// have: "whole" rests on that, and so does checking a carried write whose author another server enrolled.
+func (p *Phone) passOnRoster() {
+	l := p.link
+	if len(l.fromPeers) == 0 || l.term != p.roster.Highest() {
+		return // a higher term is for the fence to deal with
+	}
+	for _, m := range wire.Rosters(p.roster.Beyond(p.roster.Vector().Minus(onwardFrom(l.fromPeers)))) {
+		p.send(m)
+	}
+	l.fromPeers = nil
+}
+
+// onwardFrom is some records and all that follow them in their terms.
+func onwardFrom(records roster.Vector) roster.Vector {
+	spans := slices.Clone(records)
+	for i := range spans {
+		spans[i].To = event.MaxSeq
+	}
+	return event.SpansOf(spans...)
 }

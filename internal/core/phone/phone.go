@@ -233,6 +233,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		if l.ackDue {
 			p.acknowledge()
 		}
+		p.passOnRoster()
 		p.reportCarried()
 		p.report(now)
 		p.reportListening()

@@ -134,7 +134,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onAskCharts(c, m)
 	case *wire.AskList:
 		s.reads.lister.Ask(c, m)
-	case *wire.Roster: // a late answer from the handshake
+	case *wire.Roster: // the phone has had these from its peers
+		return s.mergeRoster(m.Pieces)
 	default:
 		return fmt.Errorf("an unexpected %T", m)
 	}

@@ -95,6 +95,16 @@ func Fitting(pieces []roster.Piece) []roster.Piece {
 	return pieces
 }
 
+// Rosters is as many messages as it takes to carry some pieces.
+func Rosters(pieces []roster.Piece) (messages []*Roster) {
+	for len(pieces) > 0 {
+		some := Fitting(pieces)
+		messages = append(messages, &Roster{Pieces: some})
+		pieces = pieces[len(some):]
+	}
+	return messages
+}
+
 // Welcome admits the client, and comes again whenever the term changes. The client answers with a Report.
 type Welcome struct {
 	_       struct{}   `cbor:",toarray"`
