@@ -77,12 +77,7 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 	return change(cmd, o.dir, func(ctx context.Context, c *control.Client) error {
 		survey.SamePatients = o.samePatients
 		survey.AsNew = o.asNew
-		export, err := rescue.InFormerOrder(file)
-		if err != nil {
-			return err
-		}
-		defer export.Close()
-		events, err := c.Import(ctx, survey, &importProgress{Reader: export, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
+		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
 		if err == nil && survey.ForReview > 0 {
 			tell(cmd, "%d events of a revoked server are held for review, on this server alone; see `lifeboat review`", survey.ForReview)
 		}

@@ -61,7 +61,7 @@ func (c *rearrivals) settle(k record.Knowledge, r *record.Record) {
 // hadNoRoomFor reports whether a record is older than something that a write names of its term, or than all the
 // terms that it can name. Earlier releases did not name such a registration, so the author is taken to have had it.
 func hadNoRoomFor(r *record.Record, old *record.Record) bool {
-	at := old.Place()
+	at := old.Entry.FirstStamp()
 	laterTerms := map[event.Term]bool{}
 	for _, span := range r.Entry.Seen.All {
 		if span.Term == at.Term && span.To >= at.Seq {

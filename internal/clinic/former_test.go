@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
 )
 
@@ -42,7 +43,7 @@ func TestAChartReadsAsItDidOnceALostStretchIsImported(t *testing.T) {
 			lost[i].After = event.FormerlyAt(lost[i].Position)
 			lost[i].Position = event.Position{Term: event.NewTerm(1000, 0), Seq: uint32(i + 1)}
 		}
-		s.Entries = append(slices.Delete(s.Entries, from, to), lost...)
+		s.Entries = order.Arrange(append(slices.Delete(s.Entries, from, to), lost...))
 		for i, got := range chartsOf(t, s, ward.Keys) {
 			if got != want[i] {
 				t.Fatalf("seed %d: the chart was\n%s\nand is\n%s", seed, want[i], got)

@@ -10,7 +10,6 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/order"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -39,7 +38,7 @@ func lateGreen(restarts bool) *clinictest.Story {
 	return s
 }
 
-// importAsNew loses the entries at some positions, and imports them in the order of the history, in a term of their own.
+// importAsNew loses the entries at some positions, and imports them as 0.6.0 did: in the order of the history, in a term of their own.
 func importAsNew(s *clinictest.Story, lost func(seq uint32) bool) {
 	seq := uint32(0)
 	for i := range s.Entries {
@@ -62,22 +61,17 @@ func timelineOf(s *clinictest.Story) (listed []event.ID) {
 }
 
 func TestARecordThatWasStampedLateKeepsItsPlaceOnceALostStretchIsImported(t *testing.T) {
-	for _, c := range []struct{ restarts, onApp bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+	for _, restarts := range []bool{false, true} {
 		for from := uint32(1); from <= 5; from++ {
 			for to := from; to <= 5; to++ {
-				if c.restarts && from <= 2 && 2 <= to && to < 5 {
-					continue // the link is lost, and no import has both sides of it: see the last test
+				if restarts && from <= 2 && 2 <= to && to < 5 {
+					continue // 0.6.0 lost the link, and no import has both sides of it
 				}
-				s := lateGreen(c.restarts)
+				s := lateGreen(restarts)
 				want := timelineOf(s)
 				importAsNew(s, func(seq uint32) bool { return from <= seq && seq <= to })
-				for i := range s.Entries {
-					if c.onApp {
-						s.Entries[i].Moved = nil
-					}
-				}
 				if got := timelineOf(s); !slices.Equal(got, want) {
-					t.Errorf("%+v, with %d to %d lost: the order was %v and is %v", c, from, to, want, got)
+					t.Errorf("restarts %v, with %d to %d lost: the order was %v and is %v", restarts, from, to, want, got)
 				}
 			}
 		}
@@ -110,18 +104,11 @@ func TestChartsKeepTheirOrderIfALaterStretchIsImportedFirst(t *testing.T) {
 			e.After, e.Position = event.FormerlyAt(e.Position), event.Position{Term: event.NewTerm(1000, 0), Seq: seq}
 		}
 		slices.SortFunc(s.Entries, func(a, b event.Entry) int { return a.Position.Compare(b.Position) })
+		s.Entries = order.Arrange(s.Entries)
 		if !slices.Equal(chartsOf(t, s, ward.Keys), want) {
 			t.Errorf("seed %d: the charts have changed", seed)
 		}
 	}
-}
-
-func TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt(t *testing.T) {
-	s := lateGreen(true)
-	want := timelineOf(s)
-	importAsNew(s, func(seq uint32) bool { return seq <= 3 })
-	got := timelineOf(s)
-	knownbug.Expect(t, "N362", slices.Equal(got, want), "the order was %v and is %v", want, got)
 }
 
 func TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported(t *testing.T) {

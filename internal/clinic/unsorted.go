@@ -90,7 +90,7 @@ func (p person) unawareOf(split *record.Record) func(*record.Record) bool {
 	}
 	var newestShown event.Position // of the observations
 	for _, r := range p.History {
-		if record.Observation(r.Kind) && (split.Entry.Seen.All.Has(r.Position) || split.Entry.Seen.All.Has(r.Place())) {
+		if record.Observation(r.Kind) && (split.Entry.Seen.All.Has(r.Position) || split.Entry.Seen.All.Has(r.Entry.FirstStamp())) {
 			newestShown = r.Place()
 		}
 	}

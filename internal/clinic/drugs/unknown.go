@@ -150,7 +150,7 @@ func (o *order) happenedAfter(r *record.Record, loss event.Position) bool {
 	at := r.Written()
 	if r.Kind == record.KindDose && r.DoneEarlier() {
 		at = r.At()
-	} else if seen := r.Entry.Seen.All; len(seen) > 0 && loss.Before(seen[len(seen)-1].Last()) {
+	} else if seen := r.Entry.Seen.All; r.Entry.FirstStamp() == r.Place() && len(seen) > 0 && loss.Before(seen[len(seen)-1].Last()) {
 		return true
 	}
 	return max(r.Entry.Stamped*1000, r.Written())-at < max(o.interval()/2, record.CloseCare.Milliseconds())

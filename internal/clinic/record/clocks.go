@@ -66,7 +66,7 @@ func datedBefore(e, agreed *event.Entry) bool {
 
 // writtenDuringItsTerm is false of a backlog, which can agree with a server whose clock is behind.
 func writtenDuringItsTerm(e *event.Entry) bool {
-	return slices.ContainsFunc(e.Seen.All, func(held event.Span) bool { return held.Term == e.FirstPlace().Term })
+	return slices.ContainsFunc(e.Seen.All, func(held event.Span) bool { return held.Term == e.FirstStamp().Term })
 }
 
 // WrongClocks gives the records of a chain whose authors' clocks were wrong, even those that were left out of it.

@@ -1,8 +1,6 @@
 package record
 
 import (
-	"slices"
-
 	"lifeboat/internal/model/event"
 )
 
@@ -16,35 +14,6 @@ func (r *Record) Place() event.Position {
 
 // Returned reports whether the record was imported over a lost page.
 func (r *Record) Returned() bool { return r.Place() != r.Position }
-
-// inFormerPlaces moves each such record of a chain back, and with it those that were stamped late and had preceded it.
-func (h History) inFormerPlaces() History {
-	if !slices.ContainsFunc(h, (*Record).Returned) {
-		return h
-	}
-	listings := make([]event.Listing, len(h))
-	var stamped []*event.Listing
-	for i, r := range h {
-		if r.Position.Seq != 0 {
-			listings[i] = event.Listing{ID: r.ID, Time: r.Entry.Time, Seen: r.Entry.Seen, Position: r.Position, First: r.Place(), Place: r.listed()}
-			stamped = append(stamped, &listings[i])
-		}
-	}
-	event.RestorePlaces(stamped)
-	var moving, others History
-	for i, r := range h {
-		if listings[i].Restored {
-			r.ahead = &listings[i].Place
-		}
-		if r.Returned() || listings[i].Restored {
-			moving = append(moving, r)
-		} else {
-			others = append(others, r)
-		}
-	}
-	slices.SortStableFunc(moving, func(a, b *Record) int { return a.listed().Compare(b.listed()) })
-	return Weave(others, moving)
-}
 
 // Openers finds the entries that may be a chart's first record, which says how the key is spelt, and which ward a
 // patient who was never placed is in. It also finds the leaders.

@@ -29,7 +29,6 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		h[i] = &records[i]
 	}
 	h.noteListing()
-	h = h.inFormerPlaces()
 	if len(h) > 0 {
 		h[0].First = true
 	}

@@ -12,8 +12,8 @@ func (r *Record) listed() event.Place {
 	switch {
 	case r.ahead != nil:
 		return *r.ahead
-	case r.Entry != nil && r.Entry.Moved != nil && !r.Place().Before(r.Entry.Moved.Position):
-		return *r.Entry.Moved
+	case r.Entry != nil:
+		return r.Entry.Listed()
 	}
 	return event.PlaceAt(r.Place())
 }
@@ -23,7 +23,7 @@ func (r *Record) listed() event.Place {
 func (h History) noteListing() {
 	var next *Record
 	for _, r := range slices.Backward(h) {
-		if r.Position.Seq == 0 || r.Returned() {
+		if r.Position.Seq == 0 {
 			continue
 		}
 		if next != nil && next.listed().Compare(r.listed()) < 0 {

@@ -26,7 +26,7 @@ func (r *Record) skipsItsTerm() bool {
 	if !r.dated() {
 		return false
 	}
-	before := r.Place()
+	before := r.Entry.FirstStamp()
 	_, accepted := r.Entry.VoidStamp()
 	if before.Seq <= 1 || accepted {
 		return false
@@ -50,12 +50,12 @@ func (r *Record) followsOutsider(other *Record) bool {
 	if !r.dated() {
 		return !overlap(other, r) && !r.strangerTo(other)
 	}
-	return r.Entry.Postdates(other.Entry) || r.Entry.Seen.Outdistances(other.Place().Term) && !overlap(other, r)
+	return r.Entry.Postdates(other.Entry) || r.Entry.Seen.Outdistances(other.Entry.FirstStamp().Term) && !overlap(other, r)
 }
 
 // mayPrecede reports whether a record that is taken to be later than one of another term could be the earlier.
 func (k Knowledge) mayPrecede(r, other *Record) bool {
-	term := other.Place().Term
+	term := other.Entry.FirstStamp().Term
 	switch {
 	case r == other || r.inTurnWith(other) || other.Position.Seq == 0 || r.Position.Seq == 0 || r.Entry.Postdates(other.Entry):
 		return false

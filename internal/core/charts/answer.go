@@ -102,7 +102,8 @@ func orderOf(history []event.Entry, keep []bool) (order []event.Position) {
 	var ahead *event.Place // of the last that was listed, if it was late
 	for i := range history {
 		e := &history[i]
-		if !keep[i] && e.Moved == nil {
+		imported, placed := e.ImportedPlace()
+		if !keep[i] && e.Moved == nil || placed && e.Listed() == imported { // the phone reads such a place from the entry
 			continue
 		}
 		if ahead != nil && ahead.Position != e.Position && (e.Moved == nil || e.Moved.Position != ahead.Position) {

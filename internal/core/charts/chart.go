@@ -95,11 +95,14 @@ type judge struct {
 	siteSpans
 }
 
-type siteSpans struct{ extent, known, writtenOff event.Spans }
+type siteSpans struct {
+	extent, known, writtenOff event.Spans
+	formerGaps                bool // a former site was imported only in part
+}
 
 func (s Source) spans() siteSpans {
 	h := s.History
-	return siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff()}
+	return siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(), formerGaps: len(h.FormerGaps()) > 0}
 }
 
 func (s Source) judge(entity event.Entity, site siteSpans) judge {
@@ -120,7 +123,7 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 		held.Doubtful = unnamed
 	}
 	chart.Unnamed, chart.Absent = j.guide.Narrow(j.entity, j.tag, held.Doubtful, unnamed)
-	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced
+	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced || j.formerGaps && held.Imported
 	holes := held.Holes
 	doubtful := chart.Unnamed
 	if j.site.State == report.Rebuilding && chart.Unplaced {

@@ -66,7 +66,7 @@ func (c chain) stamps(thin event.Thinner, watch watcher) ([]event.Entry, error) 
 
 // history gives the entries in history order, and the positions of those whose place in it is in doubt.
 func (c chain) history(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
-	inOrder := len(c.view.order.Moves)+len(c.view.order.Unplaced) == 0
+	inOrder := !c.view.order.AnyAway() && len(c.view.order.Unplaced) == 0
 	if thin != nil && (inOrder || c.weight() > shortChain) {
 		return c.historyByPage(thin, watch)
 	}
@@ -93,12 +93,12 @@ func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry
 		if watch != nil {
 			watch(entries[from:], decodedPage)
 		}
-		if len(order.Seconds)+len(order.Moves) > 0 {
+		if len(order.Seconds) > 0 || order.AnyAway() {
 			order.NoteResent(entries[:from], entries[from:])
 			due := moved
 			moved = nil
 			if decodedPage < len(c.decodedPages) {
-				due, moved = c.view.placedBy(c.decodedPages[decodedPage].page.Last(), due)
+				due, moved = c.view.listedBy(event.PlaceAt(c.decodedPages[decodedPage].page.Last()), due)
 			}
 			inPlace := slices.DeleteFunc(entries[from:], c.isMoved)
 			entries = append(entries[:from], order.Arrange(append(inPlace, due...))...)
@@ -122,14 +122,11 @@ func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry
 	return entries, ends.doubts(c.view, entries), err
 }
 
-func (c chain) isMoved(e event.Entry) bool {
-	_, away := c.view.order.Moves[e.Position]
-	return away
-}
+func (c chain) isMoved(e event.Entry) bool { return c.view.order.Away(e.Position) }
 
 // moved is the entries that are out of position order, in history order.
 func (c chain) moved() ([]event.Entry, error) {
-	if len(c.view.order.Moves) == 0 {
+	if !c.view.order.AnyAway() {
 		return nil, nil
 	}
 	moved, err := c.scan(nil, func(entries []event.Entry, from, _ int) []event.Entry {
@@ -167,7 +164,7 @@ func (b bootEnds) doubts(v *View, kept []event.Entry) event.Spans {
 	for ends := range maps.Values(b) {
 		entries = append(entries, ends[:]...)
 	}
-	slices.SortFunc(entries, func(a, b event.Entry) int { return v.order.Place(a.Position).Compare(v.order.Place(b.Position)) })
+	slices.SortFunc(entries, func(a, b event.Entry) int { return v.order.Compare(a.Position, b.Position) })
 	return v.order.Doubts(entries)
 }
 

@@ -22,6 +22,8 @@ type Chart struct {
 	Unplaced event.Spans
 	// Seconds is the later stamps of events that were stamped twice, which Entries leaves out.
 	Seconds []event.Entry
+	// Imported is set if any entry had another position before, even one that a thinner dropped.
+	Imported bool
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -93,9 +95,10 @@ func (r *chartReader) clear(entries []event.Entry) {
 	}
 }
 
-// noteExceptions notes the second stamps and the holes.
+// noteExceptions notes the second stamps, the holes and the imports.
 func (r *chartReader) noteExceptions(entries []event.Entry) {
 	for i := range entries {
+		r.chart.Imported = r.chart.Imported || entries[i].Fields.Get(event.TagFormerPositions) != ""
 		switch e := &entries[i]; {
 		case r.view.order.Seconds[e.Position]:
 			second := *e

@@ -85,6 +85,7 @@ type draft struct {
 	decodedPage *decodedPage
 	groups      []group
 	authors     []author // none if the version that it replaces had the same stamps
+	notes       pageNotes
 }
 
 // decodedPage is what a summary says of its page. It shares nothing that a layout uses again.
@@ -111,7 +112,7 @@ func (s *summary) baseDraft(name string, page event.Span, items []runstore.Item,
 	for i := range s.Authors {
 		b.authors[i] = s.Authors[i].First
 	}
-	d := &draft{decodedPage: s.decodedPage(page, items), groups: b.groups, authors: s.Authors}
+	d := &draft{decodedPage: s.decodedPage(page, items), groups: b.groups, authors: s.Authors, notes: s.notes}
 	d.decodedPage.base = b
 	return d
 }

@@ -47,6 +47,8 @@ type summary struct {
 	// Only a supplement has these: the name and the fingerprint of its base.
 	Base            string
 	BaseFingerprint event.Hash
+
+	notes pageNotes // a second CBOR item, if a base has any
 }
 
 // A block starts where the one before it ends. Its checksum is kept apart from it, so that a reader notices if the
@@ -70,7 +72,11 @@ func inflate(buffer, data []byte, sum uint32) ([]byte, error) {
 }
 
 func (s *summary) encode() []byte {
-	data := s2.Encode(nil, pack.Encode(s))
+	data := pack.Encode(s)
+	if !s.notes.isEmpty() {
+		data = append(data, pack.Encode(s.notes)...)
+	}
+	data = s2.Encode(nil, data)
 	length := len(data)
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	return binary.BigEndian.AppendUint32(data, uint32(length))
@@ -92,7 +98,13 @@ func readSummary(size int, read func(offset, n int) ([]byte, error)) (*summary, 
 		data, err = inflate(nil, data, binary.BigEndian.Uint32(trailer))
 	}
 	var s summary
-	if err != nil || pack.DecodeStored(data, &s) != nil || !s.describes(start) {
+	if err == nil {
+		data, err = pack.DecodeFirstStored(data, &s)
+	}
+	if err == nil && len(data) > 0 {
+		err = pack.DecodeStored(data, &s.notes)
+	}
+	if err != nil || !s.describes(start) {
 		return nil, store.ErrDamaged
 	}
 	return &s, nil

@@ -41,6 +41,7 @@ type list struct {
 func (y *layout) layBase(entries []*event.Entry, source uint64) {
 	y.describe(entries)
 	y.Source = source
+	y.notes = notesOf(entries)
 	for _, e := range entries {
 		key := y.keyOf(e)
 		y.scratch = appendSeen(y.scratch[:0], e.Seen)

@@ -39,17 +39,18 @@ const (
 
 // A Ledger has one decoded page for each page that any run touches.
 type Ledger struct {
-	runStore     *runstore.Store
-	files        *files
-	decodedPages map[event.Span]*decodedPage
-	sorted       []*decodedPage // cached
-	known        event.Spans
-	returned     event.Spans
-	stamps       *order.Index
-	writers      writers
-	versions     []uint64 // of each chart, by number; zero while it has no entries
-	open         *openTerm
-	unfiled      int // the bytes of stamped entries that are only in memory
+	runStore      *runstore.Store
+	files         *files
+	decodedPages  map[event.Span]*decodedPage
+	sorted        []*decodedPage // cached
+	known         event.Spans
+	returned      event.Spans
+	newlyReturned []event.Span // not yet merged into returned
+	stamps        *order.Index
+	writers       writers
+	versions      []uint64 // of each chart, by number; zero while it has no entries
+	open          *openTerm
+	unfiled       int // the bytes of stamped entries that are only in memory
 
 	undecoded      map[event.Span]*work
 	queue          []event.Span // pages with work that has not started
@@ -108,7 +109,7 @@ func (l *Ledger) install(d *draft) {
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		d.eachStamp(l.stamps)
 		l.writers.addPage(d)
-		l.noteReturns(d)
+		l.takeNotes(d)
 	}
 	if old != nil {
 		l.unfiled -= old.stampedBytes

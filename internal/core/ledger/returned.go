@@ -6,23 +6,66 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Returned is the positions that entries had before they were imported over a lost page.
-func (l *Ledger) Returned() event.Spans { return l.returned }
+// Returned is every position that an entry had before it was imported or accepted from review. Some may be another site's.
+func (l *Ledger) Returned() event.Spans {
+	if len(l.newlyReturned) > 0 {
+		l.returned = l.returned.Union(event.SpansOf(l.newlyReturned...))
+		l.newlyReturned = nil
+	}
+	return l.returned
+}
 
 // Returned is the ledger's.
 func (v *View) Returned() event.Spans { return v.returned }
 
-// noteReturns reads a page only if its summary shows such an import. One that cannot be read leaves them unaccounted for.
-func (l *Ledger) noteReturns(d *draft) {
-	if !slices.ContainsFunc(d.authors, func(a author) bool { return event.NamesFormer(a.First, a.After) }) {
+// pageNotes sums up the servers' notes on a page's entries, so that a restart need not read those. Few pages have any.
+type pageNotes struct {
+	Returned event.Spans `cbor:"1,keyasint,omitzero"`
+	Unlinked []event.ID  `cbor:"2,keyasint,omitempty"` // the first events of boots whose links are unknown
+	Placed   bool        `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
+}
+
+func (n *pageNotes) isEmpty() bool { return len(n.Returned)+len(n.Unlinked) == 0 && !n.Placed }
+
+func notesOf(entries []*event.Entry) (notes pageNotes) {
+	var returned []event.Span
+	for _, e := range entries {
+		if e.Fields == "" {
+			continue
+		}
+		returned = appendFormer(returned, e)
+		if e.ID.Counter == 1 && e.LinkUnknown() {
+			notes.Unlinked = append(notes.Unlinked, e.ID)
+		}
+		if _, placed := e.ImportedPlace(); placed {
+			notes.Placed = true
+		}
+	}
+	notes.Returned = slices.Clone(event.SpansOf(returned...))
+	return notes
+}
+
+func appendFormer(spans []event.Span, e *event.Entry) []event.Span {
+	for _, at := range e.FormerPositions() {
+		spans = append(spans, at.Span())
+	}
+	return spans
+}
+
+// takeNotes reads a page only if its summary shows that an import has placed some entry. If it cannot be read, its entries
+// keep their positions until the next start.
+func (l *Ledger) takeNotes(d *draft) {
+	l.newlyReturned = append(l.newlyReturned, d.notes.Returned...)
+	for _, id := range d.notes.Unlinked {
+		l.stamps.Link(id, event.Unlinked)
+	}
+	markedInAfter := func(a author) bool { return event.NamesFormer(a.First, a.After) }
+	if !d.notes.Placed && !slices.ContainsFunc(d.authors, markedInAfter) {
 		return
 	}
 	entries, _ := l.files.entries(d.decodedPage)
-	var found []event.Span
-	for i := range entries {
-		if former, had := entries[i].Former(); had {
-			found = append(found, former.Span())
-		}
+	for _, e := range event.Pointers(entries) {
+		l.stamps.AddEntry(e)
+		l.newlyReturned = appendFormer(l.newlyReturned, e)
 	}
-	l.returned = l.returned.Union(event.SpansOf(found...))
 }

@@ -49,6 +49,7 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	page := t.last.Page()
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
+	l.noteOvertaken(&entry)
 	on := severalCharts
 	for i, entity := range e.Entities {
 		chart := l.files.charts.give(entity, page)
@@ -77,22 +78,27 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	s.held = s.known
 	s.essential = s.known
 	s.heldCount = len(s.entries)
-	t.bytes += weightOf(&e)
-	l.unfiled += weightOf(&e)
+	t.bytes += weightOf(&entry.Event)
+	l.unfiled += weightOf(&entry.Event)
 	s.stampedBytes = t.bytes
 	if t.last.Seq == page.To {
 		t.bytes = 0
 	}
 	l.known = l.known.Union(s.known)
-	l.stamps.Add(e.ID, t.last)
-	l.stamps.Link(e.ID, e.After)
-	if former, had := entry.Former(); had {
-		l.returned = l.returned.Union(event.Spans{former.Span()})
-	}
+	l.stamps.AddEntry(&entry)
+	l.newlyReturned = appendFormer(l.newlyReturned, &entry)
 	if tag, tagged := event.TagIn(e.ID, e.After); tagged {
 		l.writers.add(tag, event.Spans{t.last.Span()})
 	}
 	return t.last
+}
+
+// noteOvertaken tells apps where an entry goes, if a later event of its phone has been stamped already.
+func (l *Ledger) noteOvertaken(e *event.Entry) {
+	e.Fields = e.Fields.With(event.TagOvertaken, "") // which a revoked server may have noted
+	if by, overtaken := l.stamps.Overtaken(e.ID); overtaken && by.Compare(e.Listed()) < 0 {
+		e.NoteOvertaken(by)
+	}
 }
 
 // Term is the term that Stamp gives positions in, or zero.

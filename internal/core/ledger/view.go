@@ -27,7 +27,7 @@ func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
 func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
 
 func (l *Ledger) viewOf(decodedPages []*decodedPage) *View {
-	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known, returned: l.returned}
+	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known, returned: l.Returned()}
 	filling, _ := l.Filling()
 	if i := v.find(filling); i < len(decodedPages) && decodedPages[i].page == filling {
 		v.decodedPages[i] = new(*decodedPages[i])
@@ -83,56 +83,6 @@ func (v *View) Pages() []Page {
 	return pages
 }
 
-// A Stretch reads one page's share of the history, on any goroutine. The caller must not change the entries.
-type Stretch = func() ([]*event.Entry, error)
-
-// Stretches cuts the history into pieces that can be read side by side. End to end, they have each event whose body
-// is held, once, in order.
-func (v *View) Stretches() ([]Stretch, error) {
-	moved, err := v.moved()
-	stretches := make([]Stretch, len(v.decodedPages))
-	for i, s := range v.decodedPages {
-		var here []event.Entry
-		here, moved = v.placedBy(event.Position{Term: s.page.Term, Seq: s.page.To}, moved)
-		stretches[i] = func() ([]*event.Entry, error) { return v.stretch(s, here) }
-	}
-	return stretches, err
-}
-
-// placedBy splits moved entries into those that go at or before a position, and the rest.
-func (v *View) placedBy(at event.Position, moved []event.Entry) (by, rest []event.Entry) {
-	n := 0
-	for n < len(moved) && !at.Before(v.order.Place(moved[n].Position).Position) {
-		n++
-	}
-	return moved[:n], moved[n:]
-}
-
-func (v *View) stretch(s *decodedPage, moved []event.Entry) ([]*event.Entry, error) {
-	entries, err := v.files.entries(s)
-	history := make([]*event.Entry, 0, len(entries)+len(moved))
-	for _, e := range event.Pointers(entries) {
-		var before []event.Entry
-		before, moved = v.placedBy(e.Position, moved)
-		history = append(history, event.Pointers(before)...)
-		if _, away := v.order.Moves[e.Position]; !away && e.Body != nil && !v.order.Seconds[e.Position] {
-			if again := v.order.Again[e.Position]; again != nil {
-				e = new(*e) // the decoded page's own is shared
-				e.Again = again
-			}
-			history = append(history, e)
-		}
-	}
-	history = append(history, event.Pointers(moved)...)
-	if err == nil && len(v.order.Seconds) > 0 {
-		err = v.noteResent(history)
-	}
-	if v.Sure && len(v.order.Unplaced) > 0 {
-		history = slices.DeleteFunc(history, func(e *event.Entry) bool { return !v.order.Placed(e) })
-	}
-	return history, err
-}
-
 // noteResent gives each outside write that has later stamps what their servers had known. Those may be in any page.
 func (v *View) noteResent(history []*event.Entry) error {
 	var resent []event.Entry
@@ -184,16 +134,6 @@ func (v *View) History(visit func(*event.Entry) error) error {
 		}
 	}
 	return nil
-}
-
-// moved is the held entries that are out of position order, in history order.
-func (v *View) moved() (moved []event.Entry, err error) {
-	err = v.each(v.pagesOf(maps.Keys(v.order.Moves)), func(e *event.Entry) {
-		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {
-			moved = append(moved, *e)
-		}
-	})
-	return v.order.Arrange(moved), err
 }
 
 // Holes visits each entry that is named and has no body, in position order.

@@ -12,6 +12,7 @@ type boot struct {
 	id       event.ID // with no counter
 	after    event.ID // the phone's last event before it
 	unlinked bool     // an import has lost its link, if it had one
+	placed   bool     // an import has listed some of its events at other places than their positions
 	bases    []uint32 // the first counter of each chunk, in order
 	chunks   []*chunk
 	recent   int    // the chunk last added to
@@ -40,6 +41,19 @@ func (b *boot) first(counter uint32) event.Position {
 	}
 	b.recent = i
 	return b.chunks[i].at(counter % chunkSize)
+}
+
+// firstAfter is the earliest stamp of the next counter that has any, or the zero position.
+func (b *boot) firstAfter(counter uint32) event.Position {
+	n, _ := b.find(counter)
+	for ; n < len(b.chunks); n++ {
+		for i, at := range b.chunks[n].stamps() {
+			if b.bases[n]+i > counter {
+				return at
+			}
+		}
+	}
+	return event.Position{}
 }
 
 func (b *boot) setFirst(counter uint32, at event.Position) {

@@ -19,6 +19,9 @@ type Index struct {
 	revision uint64
 	frozen   *Order
 	recent   *boot
+
+	placements     Placements
+	unlinkedStamps map[event.PhoneID]map[event.Position]unlinkedStamp
 }
 
 // NewIndex makes an empty index.
@@ -26,6 +29,7 @@ func NewIndex() *Index {
 	return &Index{
 		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
+		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{},
 	}
 }
 
@@ -40,6 +44,22 @@ func (x *Index) boot(id event.ID) *boot {
 		}
 	}
 	return x.recent
+}
+
+// AddEntry notes all that an entry says of order: its stamp, its link, and any place that an import gave it.
+func (x *Index) AddEntry(e *event.Entry) {
+	x.Add(e.ID, e.Position)
+	x.Link(e.ID, e.After)
+	linkUnknown := e.ID.Phone != 0 && e.LinkUnknown()
+	if linkUnknown && e.ID.Counter == 1 {
+		x.Link(e.ID, event.Unlinked)
+	}
+	if place, placed := e.ImportedPlace(); placed {
+		x.Place(e.ID, e.Position, place)
+		if linkUnknown {
+			x.noteUnlinkedStamp(e)
+		}
+	}
 }
 
 // Add notes a stamp, in any order and any number of times.
@@ -136,7 +156,8 @@ func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.later)) }
 // Order is the present exceptions to position order. Later changes to the index leave it alone.
 func (x *Index) Order() *Order {
 	for phone := range x.dirty {
-		if found := exceptionsOf(x.byPhone[phone]); !found.equal(x.found[phone]) {
+		found := exceptionsOf(x.byPhone[phone], x.placements, ceilings(x.unlinkedStamps[phone], x.placements))
+		if !found.equal(x.found[phone]) {
 			x.found[phone] = found
 			x.frozen = nil
 			x.revision++
@@ -146,7 +167,7 @@ func (x *Index) Order() *Order {
 	if x.frozen == nil {
 		x.frozen = &Order{
 			Seconds: map[event.Position]bool{}, Moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
-			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{},
+			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{}, Placements: slices.Clone(x.placements),
 		}
 		for id := range x.later {
 			stamps := x.Stamps(id)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -10,6 +11,8 @@ import (
 type Order struct {
 	Seconds map[event.Position]bool        // these apply nothing
 	Moves   map[event.Position]event.Place // these go before a later event of their phone that was stamped earlier
+	// Placements says where imports have listed entries. Moves has the last word on one that is in both.
+	Placements Placements
 	// Again has the later stamps of each event that has any, in order, by its first.
 	Again map[event.Position][]event.Position
 	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
@@ -45,8 +48,19 @@ func (o *Order) Place(at event.Position) event.Place {
 	if place, moved := o.Moves[at]; moved {
 		return place
 	}
-	return event.PlaceAt(at)
+	return o.Placements.Place(at)
 }
+
+// Compare orders the entries at two positions as history does.
+func (o *Order) Compare(a, b event.Position) int {
+	return cmp.Or(o.Place(a).Compare(o.Place(b)), a.Compare(b))
+}
+
+// Away reports whether the entry at a position is listed elsewhere.
+func (o *Order) Away(at event.Position) bool { return o.AnyAway() && o.Place(at) != event.PlaceAt(at) }
+
+// AnyAway reports whether any entry is listed elsewhere than at its position.
+func (o *Order) AnyAway() bool { return len(o.Moves)+len(o.Placements) > 0 }
 
 // Placed reports whether an entry is certain to come after every earlier event of its author.
 func (o *Order) Placed(e *event.Entry) bool {
@@ -86,13 +100,13 @@ func (o *Order) Arrange(entries []event.Entry) []event.Entry {
 			entries[i].Again = o.Again[entries[i].Position]
 		}
 	}
-	if len(o.Moves) > 0 {
+	if o.AnyAway() {
 		for i := range entries {
-			if place, moved := o.Moves[entries[i].Position]; moved {
-				entries[i].Moved = &place
+			if at := entries[i].Position; o.Away(at) {
+				entries[i].Moved = new(o.Place(at))
 			}
 		}
-		slices.SortFunc(entries, func(a, b event.Entry) int { return o.Place(a.Position).Compare(o.Place(b.Position)) })
+		slices.SortFunc(entries, func(a, b event.Entry) int { return o.Compare(a.Position, b.Position) })
 	}
 	return entries
 }
@@ -107,8 +121,10 @@ func Arrange(entries []event.Entry) []event.Entry {
 		if first, ok := x.First(e.ID); ok && first != e.Position && e.Body != nil {
 			bodies[e.ID] = e.Body
 		}
-		x.Add(e.ID, e.Position)
-		x.Link(e.ID, e.After)
+		if by, overtaken := e.Overtaken(); overtaken { // the event that overtook it may be on another chart
+			x.Place(e.ID, e.Position, by.JustBefore())
+		}
+		x.AddEntry(e)
 	}
 	for i := range entries {
 		if e := &entries[i]; e.Body == nil {

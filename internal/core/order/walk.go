@@ -34,10 +34,10 @@ type line struct {
 	first, last event.Position // among its events' earliest stamps
 }
 
-// exceptionsOf walks each line of a phone's boots from its newest event back, carrying the earliest stamp met so far.
-// An event stamped after that has to move.
-func exceptionsOf(boots []*boot) exceptions {
-	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]event.Place{}}
+// exceptionsOf walks each line of a phone's boots from its newest event back, carrying the earliest place met so far.
+// An event listed after that has to move.
+func exceptionsOf(boots []*boot, placements Placements, ceilings map[event.Position]event.Place) exceptions {
+	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]event.Place{}, placements: placements, ceilings: ceilings}
 	known := map[event.ID]bool{}
 	for _, b := range boots {
 		known[b.id] = true
@@ -48,7 +48,7 @@ func exceptionsOf(boots []*boot) exceptions {
 	for _, b := range boots {
 		if !known[b.after.OfBoot()] {
 			w.line = &line{}
-			w.line.first, lines = w.earliest(b, 0), append(lines, w.line)
+			w.line.first, lines = w.earliest(b, 0).Position, append(lines, w.line)
 		}
 	}
 	slices.SortFunc(lines, func(a, b *line) int { return b.last.Compare(a.last) })
@@ -117,6 +117,9 @@ type walk struct {
 	children map[event.ID][]*boot
 	moves    map[event.Position]event.Place
 	line     *line
+
+	placements Placements
+	ceilings   map[event.Position]event.Place // see lostlinks.go
 }
 
 func (w *walk) reach(at event.Position) {
@@ -125,33 +128,31 @@ func (w *walk) reach(at event.Position) {
 	}
 }
 
-// earliest is the earliest stamp in a boot or in any that follow from it.
-func (w *walk) earliest(b *boot, depth uint64) event.Position {
+// earliest is the earliest place in a boot or in any that follow from it.
+func (w *walk) earliest(b *boot, depth uint64) event.Place {
 	w.line.boots = append(w.line.boots, b)
 	children := w.children[b.id]
 	slices.SortFunc(children, func(a, b *boot) int { return cmp.Compare(b.after.Counter, a.after.Counter) })
-	floor := never
+	floor := event.PlaceAt(never)
 	follow := func(counter uint32) {
 		for ; len(children) > 0 && children[0].after.Counter >= counter; children = children[1:] {
-			if at := w.earliest(children[0], depth+1); at.Before(floor) {
-				floor = at
-			}
+			floor = earlier(floor, w.earliest(children[0], depth+1))
 		}
 	}
 	// Nearly always, the boots that follow do so from this one's end, and nothing in it has to move.
 	follow(b.highest)
-	if len(children) == 0 && len(b.chunks) > 0 && b.rises() {
-		if last := b.chunks[len(b.chunks)-1].last(); last.Before(floor) {
+	if len(children) == 0 && len(b.chunks) > 0 && !b.placed && b.rises() {
+		if last := b.chunks[len(b.chunks)-1].last(); last.Before(floor.Position) {
 			w.reach(last)
-			return b.chunks[0].first()
+			return event.PlaceAt(b.chunks[0].first())
 		}
 	}
 	for n, c := range slices.Backward(b.chunks) {
 		base := b.bases[n]
 		follow(base + chunkSize - 1)
-		if (len(children) == 0 || children[0].after.Counter < base) && c.rises() && c.last().Before(floor) {
+		if (len(children) == 0 || children[0].after.Counter < base) && !b.placed && c.rises() && c.last().Before(floor.Position) {
 			w.reach(c.last())
-			floor = c.first()
+			floor = event.PlaceAt(c.first())
 			continue
 		}
 		for i := range slices.Backward(c.near[:]) {
@@ -159,13 +160,17 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			if at.Seq == 0 {
 				continue
 			}
-			w.reach(at)
+			place := w.placements.Place(at)
+			w.reach(place.Position)
 			counter := base + uint32(i)
 			follow(counter)
-			if at.Before(floor) {
-				floor = at
+			if ceiling, has := w.ceilings[at]; has {
+				floor = earlier(floor, ceiling)
+			}
+			if place.Compare(floor) < 0 {
+				floor = place
 			} else {
-				w.moves[at] = event.Place{Position: floor, Rank: depth<<32 | uint64(counter)}
+				w.moves[at] = event.Place{Position: floor.Position, Ahead: floor.Ahead, Rank: depth<<32 | uint64(counter)}
 			}
 		}
 	}

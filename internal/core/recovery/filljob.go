@@ -66,8 +66,7 @@ func giveBodies(entries []event.Entry, offered offers) (refuted map[event.Positi
 		}
 		if copied, err := o.copy(); err == nil {
 			e.Body = copied.Body
-			copied.Seen = e.Seen // which an import or an acceptance restates
-			if o.from == nil {   // an export has no link
+			if o.from == nil { // an export may have no link
 				copied.After = e.After
 			}
 			refuted[e.Position] = !sameHeader(e.Event, copied)
@@ -95,10 +94,12 @@ func checkHeads(entries []event.Entry, withHeads []runstore.Item, runs *runstore
 }
 
 func sameHeader(named, copied event.Event) bool {
+	named, copied = *named.AsWritten(), *copied.AsWritten()
+	copied.Seen = named.Seen // which an import or an acceptance by 0.6.0 overwrote
 	named.Body = nil
 	copied.Body = nil
 	if named.ID.Phone == 0 {
 		copied.Time = named.Time // a write through the API is timed by whichever server took it
 	}
-	return bytes.Equal(named.AsWritten().Append(nil), copied.AsWritten().Append(nil))
+	return bytes.Equal(named.Append(nil), copied.Append(nil))
 }

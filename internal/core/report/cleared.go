@@ -40,3 +40,8 @@ func (s *Snapshot) Losses() string {
 	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
 		unnamed.LessReturned(s.Returned()))
 }
+
+// Gaps is the positions whose events are not in the history: this site's, and those of the sites that it has imported.
+func (s *Snapshot) Gaps() (own, former event.Spans) {
+	return s.Lacks(s.extent).Minus(s.Returned()), s.formerGaps
+}

@@ -61,6 +61,9 @@ func StandingOf(h *history.History, e Evidence) Standing {
 	if erased := archived.Len() - h.Ledger.CountHeld(archived); erased > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries that are in the mission's archive; the phones were told to erase them", erased))
 	}
+	if lacked := h.FormerGaps().Len(); lacked > 0 && st.State != Rebuilding {
+		st.Except = append(st.Except, fmt.Sprintf("%d entries of a former site that are not here; import an export that has them", lacked))
+	}
 	if e.Voided > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", e.Voided))
 	}

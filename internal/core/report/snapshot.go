@@ -25,6 +25,7 @@ type Snapshot struct {
 	extent     event.Spans
 	known      event.Spans
 	writtenOff event.Spans
+	formerGaps event.Spans
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
 	copied     []event.PhoneID // of the former phones
@@ -57,6 +58,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		extent:     h.Stamped(),
 		known:      h.Ledger.Known(),
 		writtenOff: h.Roster.WrittenOff(),
+		formerGaps: h.FormerGaps(),
 		members:    map[event.PhoneID]roster.Member{},
 		former:     h.Roster.FormerWards(),
 		copied:     h.Roster.FormerCopied(),

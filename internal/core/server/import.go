@@ -14,7 +14,7 @@ import (
 // here already keeps its position. It keeps the time of its first stamp too, if that is given in Unix seconds,
 // or every imported dose would seem to have arrived late.
 func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
-	if err := e.Check(); err != nil {
+	if err := e.AsWritten().Check(); err != nil {
 		return event.Position{}, err
 	}
 	if s.terms.Open() == 0 {
@@ -97,7 +97,7 @@ func (s *Server) ImportAccepted(ids []event.ID) error {
 
 // ImportForReview holds for review an event that a former site had kept out of its history.
 func (s *Server) ImportForReview(e event.Event) error {
-	if err := e.Check(); err != nil {
+	if err := e.AsWritten().Check(); err != nil {
 		return err
 	}
 	if s.rebuild.review.Full() {
@@ -107,8 +107,21 @@ func (s *Server) ImportForReview(e event.Event) error {
 	return nil
 }
 
-// FollowingNone is the history's.
-func (s *Server) FollowingNone() event.Spans { return s.history.FollowingNone() }
+// RecordImport puts on the roster what is known of a former site's history, and where its import starts.
+func (s *Server) RecordImport(record roster.Import) error {
+	if s.terms.Open() == 0 {
+		return ErrNotStamping
+	}
+	record.Start = s.ledger.Next()
+	s.makeRoom(len(pack.Record(record)))
+	return s.announce(roster.Change{Import: &record})
+}
+
+// Returned is every position that an entry had before it was imported or accepted from review.
+func (s *Server) Returned() event.Spans { return s.ledger.Returned() }
+
+// FormerGaps is the positions of former sites that no import has brought.
+func (s *Server) FormerGaps() event.Spans { return s.history.FormerGaps() }
 
 // Has reports whether an event has been stamped.
 func (s *Server) Has(id event.ID) bool { return len(s.history.Provable(id)) > 0 }
@@ -118,8 +131,10 @@ func (s *Server) Absent(set event.Spans) event.Spans {
 	return set.Intersect(s.history.Extent).Minus(s.ledger.Known())
 }
 
-// AnyAbsent reports whether any position of the history is absent.
-func (s *Server) AnyAbsent() bool { return len(s.Absent(s.history.Extent).Minus(s.history.Void)) > 0 }
+// AnyAbsent reports whether any position of the history is absent, and its event has not been imported again.
+func (s *Server) AnyAbsent() bool {
+	return len(s.Absent(s.history.Extent).Minus(s.history.Void).Minus(s.Returned())) > 0
+}
 
 // Filing reports whether some of what is on the server's own disk is still to be read, as it is just after a start.
 func (s *Server) Filing() bool { return s.ledger.Behind() }

@@ -178,5 +178,5 @@ func (s *Snapshot) inAuthorsOrder(entries []event.Entry, known event.Spans) bool
 // Only a write whose first stamp was lost can fail to be, and a snapshot leaves out the charts that have such a one.
 func (s *Snapshot) follows(e, before *event.Entry) bool {
 	sawSince := func(seen event.Spans) bool { return len(seen) > 0 && !seen[len(seen)-1].Last().Before(before.Position) }
-	return s.Covers.Has(e.Position) || sawSince(e.Seen.All) || sawSince(e.Seen.Essential)
+	return s.Covers.Has(e.Position) || e.FirstStamp() == e.Position && (sawSince(e.Seen.All) || sawSince(e.Seen.Essential))
 }

@@ -37,6 +37,8 @@ type Change struct {
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// FormerCopied names those of another site's phones that were on more than one device.
 	FormerCopied []event.PhoneID `cbor:"80,keyasint,omitempty"`
+	// Import says how much history another site had, whose events are being imported.
+	Import *Import `cbor:"124,keyasint,omitempty"`
 	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.

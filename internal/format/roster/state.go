@@ -17,6 +17,7 @@ type state struct {
 	former       map[event.PhoneID]string // the wards of imported events' authors
 	later        map[event.PhoneID]bool   // those of them that the first import did not have
 	formerCopied []event.PhoneID
+	imports      imports
 	addresses    []string
 	standbys     []Standby
 	servers      []Sighting
@@ -122,6 +123,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.noteForgery(c.Forgery[0].First(), at.Term)
 	case len(c.Former) > 0:
 		r.noteFormer(c.Former)
+	case c.Import != nil:
+		r.imports.add(*c.Import)
 	case len(c.FormerCopied) > 0:
 		r.formerCopied = slices.Concat(r.formerCopied, c.FormerCopied)
 	case c.Retire != 0:

@@ -75,10 +75,11 @@ func TestRecordsThatAStickBringsToReviewHaveStillSeenEachOther(t *testing.T) {
 	run(t, "review", "accept", "--data", second.dir, ids[0], ids[1])
 	second.await("whole", 17)
 	accepted := decodeLines[struct {
-		Position string
-		Seen     struct{ All [][2]string }
+		Former []string `json:"former_positions"`
+		Seen   struct{ All [][2]string }
 	}](t, second.export())[15:]
-	if earlier := accepted[0].Position; !slices.Equal(accepted[1].Seen.All, [][2]string{{earlier, earlier}}) {
+	if earlier := "1.c66939bd:1"; !slices.Equal(accepted[0].Former, []string{earlier}) ||
+		!slices.Equal(accepted[1].Seen.All, [][2]string{{earlier, earlier}}) {
 		t.Errorf("they were accepted as %+v", accepted)
 	}
 }

@@ -66,13 +66,13 @@ func (e *Entry) ImportedPlace() (_ Place, has bool) {
 // the whole history. The note is for an app, which has only some charts.
 func (e *Event) NoteOvertaken(by Place) { e.note(TagOvertaken, appendPlace(nil, by)) }
 
+// Overtaken returns what NoteOvertaken recorded.
+func (e *Entry) Overtaken() (by Place, overtaken bool) { return e.notedPlace(TagOvertaken) }
+
 // Listed returns where the entry goes in history. A fold orders stamped entries by this, and by position where it is equal.
 func (e *Entry) Listed() Place {
 	if e.Moved != nil {
 		return *e.Moved
-	}
-	if by, overtaken := e.notedPlace(TagOvertaken); overtaken {
-		return by.JustBefore()
 	}
 	if place, has := e.ImportedPlace(); has {
 		return place
@@ -105,8 +105,8 @@ func (e *Entry) notedPlace(tag Tag) (place Place, has bool) {
 	return place, ok && place.Compare(PlaceAt(e.Position)) < 0
 }
 
-// NoteLinkUnknown is for a boot's first event, if the export that it comes from does not say what it followed. With no
-// After it would pass for the first write on a disk, and two of those show that a phone has been copied.
+// NoteLinkUnknown is for an event whose export does not say what its boot followed. With no After, a boot's
+// first event would pass for the first write on a disk, and two of those show that a phone has been copied.
 func (e *Event) NoteLinkUnknown() { e.note(TagLinkUnknown, []byte{1}) }
 
 // LinkUnknown reports whether an import could not give the event the After that it was written with.

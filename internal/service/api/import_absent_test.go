@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -101,7 +100,7 @@ func TestRecordsThatWereImportedAsNewAreStillReplacedInAnotherSite(t *testing.T)
 	check(s.importOwn(export, true))
 	export = s.do(request{path: v1 + "export?partial"}).Body.String()
 	moved := newSite(t, 3, server.Config{})
-	moved.importLines(string(must(io.ReadAll(must(rescue.InFormerOrder(strings.NewReader(export)))))))
+	moved.importLines(export)
 	moved.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
 	moved.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // After every kit is lost, the first rescue lacks the old site's second record, and a phone that turns up later has it.
@@ -26,7 +25,9 @@ func TestALatePhonesRecordsKeepTheirOrderInANewSite(t *testing.T) {
 		t.Fatalf("the earlier triage is current, with no alert: %s", chart)
 	}
 	export := s.do(request{path: v1 + "export"}).Body.String()
-	knownbug.Expect(t, "N503", strings.Index(export, "red") < strings.Index(export, "green"), "the earlier triage is listed last")
+	if strings.Index(export, "red") >= strings.Index(export, "green") {
+		t.Error("the earlier triage is listed last")
+	}
 }
 
 func TestANewSiteKnowsWhatItsImportLacked(t *testing.T) {
@@ -35,5 +36,7 @@ func TestANewSiteKnowsWhatItsImportLacked(t *testing.T) {
 	s.importLines(formerLine(7, 1, 1, "register", `{"ward":"A"}`, ""), formerLine(7, 1, 3, "note", `{}`, ""))
 	s.await(v1+"status", fields{"events": "2", "unsafe": "0"})
 	chart := s.do(request{path: v1 + "charts/patient/P-1?partial"}).Body.String()
-	knownbug.Expect(t, "N503", !strings.Contains(chart, "Nothing is missing"), "the old site's second record is absent, and the chart says that nothing is")
+	if strings.Contains(chart, "Nothing is missing") {
+		t.Error("the old site's second record is absent, and the chart says that nothing is")
+	}
 }

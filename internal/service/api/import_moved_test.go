@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // movedWithAnAbsentPage gives a site that was moved by importing a file, and has since lost the first of its two pages.
@@ -44,5 +43,7 @@ func TestRecordsOfAFormerSiteThatAreImportedAsNewAreStillReplaced(t *testing.T) 
 	check(s.importOwn(file, true))
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
 	chart := s.do(request{path: v1 + "charts/patient/P-1?partial"}).Body.String()
-	knownbug.Expect(t, "N481", !strings.Contains(chart, `"alerts":[{`), "the chart is %s", chart)
+	if strings.Contains(chart, `"alerts":[{`) {
+		t.Errorf("the chart is %s", chart)
+	}
 }

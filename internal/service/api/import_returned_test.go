@@ -2,12 +2,10 @@ package api
 
 import (
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/service/rescue"
 )
 
 func TestADisputeThatWasSettledAfterItsRecordsWereImportedAsNewStaysSettledInAnotherSite(t *testing.T) {
@@ -35,6 +33,6 @@ func TestADisputeThatWasSettledAfterItsRecordsWereImportedAsNewStaysSettledInAno
 	file += strings.Replace(green, `"seen":{}`, fmt.Sprintf(`"seen":{"all":[["2.c66939bd:1","2.c66939bd:%d"]]}`, lines), 1)
 
 	s := newSite(t, 3, server.Config{})
-	s.importLines(string(must(io.ReadAll(must(rescue.InFormerOrder(strings.NewReader(file)))))))
+	s.importLines(file)
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)
 }

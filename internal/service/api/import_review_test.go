@@ -26,9 +26,7 @@ func (s *site) expectOnlyGreen() {
 	s.t.Helper()
 	s.await(v1+"status", fields{"events": "3", "state": "whole"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
-	if export := s.do(request{path: v1 + "export"}).Body.String(); strings.Contains(export, "1.c66939bd") {
-		s.t.Errorf("the history names another site's positions: %s", export)
-	}
+	s.expect(request{path: v1 + "export"}, 200, fields{"": `"seen":{"all":[["1.c66939bd:1","1.c66939bd:2"]]},"stamped"`}) // as it was written
 }
 
 func TestImportedRecordsThatAreAcceptedHaveStillSeenEachOther(t *testing.T) {

@@ -1,14 +1,12 @@
 package api
 
 import (
-	"io"
 	"slices"
 	"strings"
 	"testing"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/rescue"
@@ -50,7 +48,7 @@ func afterASecondLoss(t *testing.T, both bool) *site {
 	}
 	s.replace()
 	s.await(v1+"status", fields{"state": "gaps", "events": left})
-	check(s.importOwn(string(must(io.ReadAll(must(rescue.InFormerOrder(strings.NewReader(export)))))), true))
+	check(s.importOwn(export, true))
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "16"})
 	return s
 }
@@ -63,5 +61,7 @@ func TestARecordThatIsImportedAsNewTwiceIsStillReplaced(t *testing.T) {
 func TestARecordThatIsImportedAsNewTwiceIsStillReplacedByOneThatWasNotLost(t *testing.T) {
 	t.Parallel()
 	chart := afterASecondLoss(t, false).do(request{path: v1 + "charts/patient/P-2?partial"}).Body.String()
-	knownbug.Expect(t, "N365", strings.Contains(chart, `"alerts":[]`), "the triage is in dispute again")
+	if !strings.Contains(chart, `"alerts":[]`) {
+		t.Error("the triage is in dispute again")
+	}
 }

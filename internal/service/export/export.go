@@ -28,6 +28,7 @@ type Standing struct {
 	Complete    bool   // nothing is known or feared to be missing
 	Detail      string // the same, in a sentence
 	Fingerprint string
+	Gaps        Gaps
 }
 
 // A Format is one way to write a history.

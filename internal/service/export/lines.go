@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"encoding/hex"
 	"io"
 	"slices"
@@ -11,10 +12,46 @@ import (
 )
 
 // writeLines builds each line by hand, because encoding/json would strip the white space from a body.
-func writeLines(w io.Writer, src Source, _ Standing) error {
+func writeLines(w io.Writer, src Source, standing Standing) error {
 	authorOf := Authors(src)
-	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, authorOf(e.ID)) }
-	return writeAll(w, src, func([]*event.Entry) (encoder, error) { return encode, nil })
+	var first *event.Entry
+	encode := func(b []byte, e *event.Entry) []byte {
+		if b = AppendLine(b, e, authorOf(e.ID)); e == first {
+			return standing.Gaps.AddTo(b)
+		}
+		return b
+	}
+	return writeAll(w, src, func(stretch []*event.Entry) (encoder, error) {
+		if first == nil && len(stretch) > 0 {
+			first = stretch[0]
+		}
+		return encode, nil
+	})
+}
+
+// Gaps is what the first line of an incomplete export says is missing: the last such position of each term. A site that
+// imports the file sees the other gaps between the lines' own positions.
+type Gaps struct {
+	Own       []event.Position `json:"missing_through"`
+	Inherited []event.Position `json:"former_missing_through"` // of the sites that this one had imported
+}
+
+// GapsOf takes the missing positions of a site, and of those that it had imported.
+func GapsOf(own, inherited event.Spans) Gaps {
+	const mostTerms = 500 // so that a line stays within event.MaxLine
+	lastOf := func(missing event.Spans) (last []event.Position) {
+		for _, span := range missing.FromStart() {
+			last = append(last, span.Last())
+		}
+		return last[max(0, len(last)-mostTerms):]
+	}
+	return Gaps{Own: lastOf(own), Inherited: lastOf(inherited)}
+}
+
+// AddTo adds the gaps, if there are any, to the line that AppendLine has just written.
+func (g Gaps) AddTo(b []byte) []byte {
+	b = appendList(bytes.TrimSuffix(b, []byte("}\n")), "missing_through", g.Own, jsontext.AppendPosition)
+	return append(appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition), "}\n"...)
 }
 
 // An Author is what a line says of the phone that wrote it. Its chart is folded by that, so an import needs it.
@@ -62,9 +99,10 @@ func AppendLine(b []byte, e *event.Entry, author Author) []byte {
 		}
 		b[len(b)-1] = ']'
 	}
-	if former, had := e.Former(); had {
-		b = jsontext.AppendPosition(append(b, `,"formerly_at":`...), former)
+	if e.ID.Phone != 0 && e.After.Counter != 0 && !event.LostLink(e.ID, e.After) {
+		b = jsontext.AppendID(append(b, `,"after":`...), e.After)
 	}
+	b = appendNotes(b, e)
 	if author.Ward != "" {
 		b = jsontext.AppendString(append(b, `,"author_ward":`...), author.Ward)
 	}
@@ -83,6 +121,21 @@ func appendFields(b []byte, e *event.Event) []byte {
 	b = appendList(b, "shown", e.Fields.Shown(), jsontext.AppendID)
 	if others := e.AsWritten().Fields.WithEdges(nil, nil); others != "" {
 		b = append(hex.AppendEncode(append(b, `,"fields":"`...), []byte(others)), '"')
+	}
+	return b
+}
+
+// appendNotes adds what servers have noted on an entry that was imported, or accepted from review.
+func appendNotes(b []byte, e *event.Entry) []byte {
+	b = appendList(b, "former_positions", e.FormerPositions(), jsontext.AppendPosition)
+	if place, placed := e.ImportedPlace(); placed && place.Ahead == 0 {
+		b = jsontext.AppendPosition(append(b, `,"formerly_at":`...), place.Position)
+	} else if placed {
+		b = jsontext.AppendPosition(append(b, `,"listed_before":`...), place.Position)
+		b = append(strconv.AppendUint(append(b, `,"listed_ahead":"`...), place.Ahead, 10), '"')
+	}
+	if e.Fields.Get(event.TagSeenAsWritten) != "" {
+		b = appendSeen(append(b, `,"seen_as_written":`...), e.AsWritten().Seen)
 	}
 	return b
 }

@@ -15,11 +15,12 @@ import (
 // their positions, as they would from the phones that have those pages.
 func (im *importer) checkAbsent(ctx context.Context, survey Survey) error {
 	var absent event.Spans
-	var mayBeAbsent, filing bool
+	var mayBeAbsent, recorded, filing bool
 	for began := time.Now(); ; wake.After(ctx, pollEvery) {
 		if err := im.site.Do(ctx, func(s *server.Server) {
-			absent = s.Absent(survey.Positions)
+			absent = s.Absent(survey.Positions).Minus(s.Returned())
 			mayBeAbsent = s.AnyAbsent() && isOfAnImportedSite(s, survey)
+			_, recorded = s.Roster().ImportStart(survey.Extent)
 			filing = s.Filing()
 		}); err != nil || len(absent) == 0 && !mayBeAbsent {
 			return err
@@ -31,6 +32,10 @@ func (im *importer) checkAbsent(ctx context.Context, survey Survey) error {
 	switch {
 	case survey.AsNew:
 		return nil
+	case len(absent) == 0 && recorded:
+		return errors.New("nothing was imported: the export is of a site that this one has imported from before, and pages that may " +
+			"have its events have not come back. Bring back the phones that have those pages; or, if they are lost for good, give " +
+			"--as-new. Charts then take its records in their old order, but the gap stays")
 	case len(absent) == 0:
 		return errors.New("nothing was imported: the export is of a site that this one has imported from before, and pages that may " +
 			"have its events have not come back. Bring back the phones that have those pages. If they are lost for good, import an " +

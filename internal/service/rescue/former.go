@@ -80,7 +80,8 @@ func (k *kinship) add(e *event.Entry) {
 	if at, met := k.firstAt[e.ID.Phone]; met {
 		reach = at
 	}
-	if seen := e.Seen.All; len(seen) > 0 && seen[0].First().Before(reach) {
+	// An entry with a note of its former position names what it had seen by another site's positions, which say nothing here.
+	if seen := e.Seen.All; e.FirstStamp() == e.Position && len(seen) > 0 && seen[0].First().Before(reach) {
 		reach = seen[0].First()
 	}
 	k.starts = append(k.starts, e.Position)

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/moved"
 )
 
 // An import goes in small batches, so that live writes are not held up, and runs only a little ahead of its copies.
@@ -31,8 +31,11 @@ type Site interface {
 
 // Import stamps the events of an export in order, and returns how many there were once every one is safe.
 // It gives up when none has become safe for as long as its patience. Running it again imports nothing twice.
+//
+// Each event keeps the bytes that its author wrote. The server notes on it the positions that it had, by which the others
+// name it, and where it belongs if that is earlier than its new position.
 func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
-	im := importer{site: site, patience: patience, wards: survey.Wards}
+	im := importer{site: site, patience: patience, survey: survey}
 	if err := im.checkPhones(ctx); err != nil {
 		return 0, err
 	}
@@ -42,11 +45,51 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 	if err := im.checkAbsent(ctx, survey); err != nil {
 		return 0, err
 	}
+	if err := im.findEarlierImport(ctx); err != nil {
+		return 0, err
+	}
+	var misplaced []Line
+	err := im.stampAll(ctx, withoutMisplaced(Lines(export), &misplaced))
+	if err == nil && len(misplaced) > 0 {
+		im.fitsAll = true
+		err = im.findEarlierImport(ctx)
+	}
+	for batch := range slices.Chunk(misplaced, batchEvents) {
+		if err == nil {
+			err = im.stamp(ctx, batch, maxUnsafe)
+		}
+	}
+	if err == nil {
+		err = im.stamp(ctx, nil, 0)
+	}
+	if err == nil {
+		err = im.recordFound(ctx)
+	}
+	return im.events, err
+}
+
+type importer struct {
+	site     Site
+	patience time.Duration
+	survey   Survey
+	recorded bool       // the roster has the former site's extent, and its phones' wards
+	term     event.Term // of the last line, in the old site
+	fitting  *fitting   // nil unless some of that site's records are here already
+	fitsAll  bool       // the lines are out of order, so even one that goes last needs a place
+	// unnoted leads from the file's positions to this site's, for events that are here with no note of the former.
+	unnoted order.Placements
+	resent  [][]event.Position // the stamps of each line so far that had more than one
+	trusted []event.ID         // just stamped, and from before their phones' revocations
+	events  int
+	unsafe  event.Spans
+}
+
+func (im *importer) stampAll(ctx context.Context, lines iter.Seq2[Line, error]) error {
 	var batch []Line
 	bytes := 0
-	for line, err := range Lines(export) {
+	for line, err := range lines {
 		if err != nil {
-			return im.events, err
+			return err
 		}
 		batch = append(batch, line)
 		bytes += len(line.Body)
@@ -54,24 +97,12 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 			continue
 		}
 		if err := im.stamp(ctx, batch, maxUnsafe); err != nil {
-			return im.events, err
+			return err
 		}
 		batch = batch[:0]
 		bytes = 0
 	}
-	err := im.stamp(ctx, batch, 0)
-	return im.events, err
-}
-
-type importer struct {
-	site     Site
-	patience time.Duration
-	wards    []roster.Assignment // until the roster has them
-	term     event.Term          // of the last line, in the old site
-	places   places
-	trusted  []event.ID // just stamped, and from before their phones' revocations
-	events   int
-	unsafe   event.Spans
+	return im.stamp(ctx, batch, maxUnsafe)
 }
 
 func (im *importer) checkPhones(ctx context.Context) error {
@@ -111,7 +142,6 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 
 // place returns the lines that the server did not take.
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
-	own := func(term event.Term) bool { return isOwnTerm(s, term) }
 	var flagged []event.ID
 	var copied []event.PhoneID
 	for _, line := range batch {
@@ -122,76 +152,147 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 			flagged = append(flagged, line.ID)
 		}
 	}
-	if err := errors.Join(s.ImportWards(im.wards), s.ImportFlags(flagged), s.ImportCopied(copied)); err != nil {
+	if !im.recorded {
+		if err := recordExtent(s, im.survey); err != nil {
+			return batch, err
+		}
+		if err := s.ImportWards(im.survey.Wards); err != nil {
+			return batch, err
+		}
+		im.recorded = true
+	}
+	if err := errors.Join(s.ImportFlags(flagged), s.ImportCopied(copied)); err != nil {
 		return batch, err
 	}
-	im.wards = nil
+	noted := s.Returned()
 	for i, line := range batch {
-		if line.wasReturned() {
-			line.Position, line.returnedAt = line.former, line.Position
-		}
-		isNew := !s.Has(line.ID)
-		_, listed := s.Roster().Member(line.ID.Phone)
-		line.After = line.link(listed)
-		returned := isNew && !line.ForReview && len(s.Absent(event.Spans{line.Position.Span()})) > 0
-		if returned {
-			line.After = event.FormerlyAt(line.Position)
-		}
-		if line.ForReview {
-			im.places.hold(line)
-		}
-		if isNew {
-			line.Seen = im.seenHere(s, line, own)
-		}
-		if line.ForReview {
-			if err := s.ImportForReview(line.Event); err != nil {
-				return batch[i:], err
-			}
-			s.HeldForReview().NoteVoid(line.Position, line.ID)
-			continue
-		}
-		// A chart tells by their terms which records were written without those of an earlier server.
-		if term := line.Position.Term; isNew && im.term != 0 && term != im.term && !own(term) && !line.seenAll {
-			if err := s.ImportInNewTerm(); err != nil {
-				return batch[i:], err
-			}
-		}
-		im.term = line.Position.Term
-		at, err := s.Import(line.Event, line.Stamped)
-		if err != nil {
+		if err := im.placeLine(s, line, noted); err != nil {
 			return batch[i:], err
 		}
-		if isNew && predatesRevocation(s, line) {
-			im.trusted = append(im.trusted, line.ID)
-		}
-		im.places.followReturn(line, at)
-		if !returned { // or its old position stands for it
-			im.places.follow(line, at)
-		}
-		im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
-		im.events++
 	}
 	return nil, nil
 }
 
-// seenHere restates what a line's author had seen. An outside write that named nothing would be taken to follow all that
-// is listed before it, as those of 0.5.0 are.
-func (im *importer) seenHere(s *server.Server, line Line, own func(event.Term) bool) event.Seen {
-	outside, essential := line.ID.Phone == 0, line.seen.Essential
-	if outside && line.ForReview && len(essential) == 0 {
-		essential = [][2]event.Position{{{Term: line.Position.Term, Seq: 1}, line.Position}}
+// placeLine has one line stamped, or held for review. It is told the former positions of which entries here have notes.
+func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) error {
+	isNew := !s.Has(line.ID)
+	if isNew {
+		im.settleSeen(&line)
 	}
-	here := event.Seen{All: im.places.restate(line, line.seen.All, own), Essential: im.places.restate(line, essential, own)}
-	if outside {
-		for _, again := range line.seenAgain { // it has one stamp here, and follows only what the server of each knew
-			here.Essential = moved.WithRoom(nil, here.Essential.Intersect(im.places.restate(line, again.Essential, own))...)
+	if line.ForReview {
+		err := s.ImportForReview(line.Event)
+		if err == nil {
+			s.HeldForReview().NoteVoid(line.Position, line.ID)
+		}
+		return err
+	}
+	stamps := line.stamps()
+	if isNew {
+		line.NoteFormerPositions(stamps...)
+		if err := im.makeWayFor(s, &line); err != nil {
+			return err
 		}
 	}
-	if outside && len(essential) > 0 && len(here.Essential) == 0 {
-		here.Essential = s.FollowingNone()
+	im.term = line.Position.Term
+	at, err := s.Import(line.Event, line.Stamped)
+	if err != nil {
+		return err
 	}
-	return here
+	if isNew && predatesRevocation(s, line) {
+		im.trusted = append(im.trusted, line.ID)
+	}
+	for _, former := range stamps {
+		if !isNew && former != at && !noted.Has(former) {
+			im.unnoted = im.unnoted.With(former, event.PlaceAt(at))
+		}
+	}
+	if len(line.again) > 0 {
+		im.resent = append(im.resent, stamps)
+	}
+	im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
+	im.events++
+	return nil
 }
+
+// makeWayFor notes a new line's place if it belongs earlier than the end of the history. Otherwise it begins a term where
+// the former site did, since a chart tells by their terms which records were written without those of an earlier server.
+func (im *importer) makeWayFor(s *server.Server, line *Line) error {
+	if place, earlier := im.placeOf(s, line); earlier {
+		line.NotePlace(place)
+		if !im.survey.HasLinks && line.ID.Phone != 0 {
+			line.NoteLinkUnknown()
+		}
+		return nil
+	}
+	if term := line.Position.Term; im.term != 0 && term != im.term && !isOwnTerm(s, term) && !line.seenAll {
+		return s.ImportInNewTerm()
+	}
+	return nil
+}
+
+// placeOf returns where a new line belongs, if that is before the end of the history.
+func (im *importer) placeOf(s *server.Server, line *Line) (place event.Place, earlier bool) {
+	former := line.place.Position
+	switch {
+	case isOwnTerm(s, former.Term):
+		return line.place, former != line.Position || len(s.Absent(event.Spans{former.Span()})) > 0
+	case im.fitting == nil || line.unstamped():
+		return place, false
+	case line.place.Ahead > 0: // the former site had fitted it in too, after the position before
+		former.Seq--
+	}
+	place = im.fitting.placeOf(former)
+	for _, seen := range line.Seen.All { // two sites that import each other's exports name each other's records
+		if isOwnTerm(s, seen.Term) && !seen.Last().Before(place.Position) {
+			place.Position = event.Position{Term: seen.Term, Seq: seen.To + 1}
+		}
+	}
+	return place, im.fitsAll || !im.fitting.last.Before(place.Position)
+}
+
+// settleSeen restates what a line's author had seen, in the few cases where the line's own words would mislead here.
+func (im *importer) settleSeen(line *Line) {
+	seen := line.Seen
+	if line.seenAll {
+		seen.All = im.positionsBefore(line.Position)
+	}
+	// An outside write has one stamp here, and follows only what the server of each of its old stamps knew.
+	for _, again := range line.seenAgain {
+		seen.Essential = im.knownToBoth(seen.Essential, again)
+	}
+	if len(line.seenAgain) > 0 && len(seen.Essential) == 0 { // with none it would be taken to follow everything, as in 0.5.0
+		seen.Essential = event.Spans{line.Position.Span()}
+	}
+	line.RestateSeen(seen)
+	im.unnoted.Restate(&line.Event)
+}
+
+// positionsBefore is what an author is taken to have seen if the export does not say.
+func (im *importer) positionsBefore(at event.Position) (before event.Spans) {
+	for _, span := range im.survey.Extent {
+		if span.Term == at.Term {
+			span.To = at.Seq - 1
+		}
+		if span.Term <= at.Term && span.Valid() {
+			before = append(before, span)
+		}
+	}
+	return newest(before)
+}
+
+// knownToBoth is the positions in both sets, and those of events that the two name by different stamps.
+func (im *importer) knownToBoth(a, b event.Spans) event.Spans {
+	both := a.Intersect(b)
+	for _, stamps := range im.resent {
+		if slices.ContainsFunc(stamps, a.Has) && slices.ContainsFunc(stamps, b.Has) {
+			both = both.Union(event.Spans{stamps[0].Span()})
+		}
+	}
+	return newest(both)
+}
+
+// newest keeps as many spans as an event has room for.
+func newest(set event.Spans) event.Spans { return set[max(0, len(set)-event.MaxSeenSpans):] }
 
 // predatesRevocation reports whether a line is of a revoked or retired phone of this site, at a position that is trusted.
 func predatesRevocation(s *server.Server, line Line) bool {

@@ -31,6 +31,10 @@ type Survey struct {
 	// SamePatients is the operator's word that a wristband which both sites use is one person's.
 	SamePatients bool
 	Positions    event.Spans // of the events that are not for review
+	// Extent is every position that the export's site is known to have stamped. Inherited is the same for the sites that
+	// it had imported with gaps.
+	Extent, Inherited event.Spans
+	HasLinks          bool // some line says what its phone's boot followed
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
 	AsNew bool
 }
@@ -53,11 +57,14 @@ func SurveyOf(export io.Reader) (Survey, error) {
 	survey := Survey{Wristbands: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
 	var positions []event.Span
+	reached := map[event.Term]uint32{}
 	for line, err := range Lines(export) {
 		if err != nil {
 			return Survey{}, err
 		}
 		survey.Events++
+		survey.HasLinks = survey.HasLinks || line.linked
+		survey.noteExtent(&line, reached)
 		if line.ForReview {
 			survey.ForReview++
 		} else if n := len(positions) - 1; n >= 0 && positions[n].Term == line.Position.Term && positions[n].To+1 == line.Position.Seq {
@@ -77,7 +84,29 @@ func SurveyOf(export io.Reader) (Survey, error) {
 		}
 	}
 	survey.Positions = event.SpansOf(positions...)
+	for term, last := range reached {
+		survey.Extent = append(survey.Extent, event.Span{Term: term, From: 1, To: last})
+	}
+	survey.Extent = event.SpansOf(survey.Extent...)
+	survey.Inherited = event.SpansOf(survey.Inherited...).FromStart()
 	return survey, nil
+}
+
+// noteExtent raises the last known sequence number of each term in which a line shows a position to have been stamped.
+func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
+	stamped := line.gaps.Own
+	if !line.ForReview && !line.unstamped() {
+		stamped = slices.Concat(stamped, line.again, []event.Position{line.Position})
+	}
+	if line.misplaced {
+		stamped = append(stamped, line.place.Position)
+	}
+	for _, at := range stamped {
+		reached[at.Term] = max(reached[at.Term], at.Seq)
+	}
+	for _, at := range line.gaps.Inherited {
+		s.Inherited = append(s.Inherited, at.Span())
+	}
 }
 
 func (s *Survey) add(key string, line Line) {

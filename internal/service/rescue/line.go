@@ -29,6 +29,7 @@ type seen struct {
 func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
+	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()))
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
 		untrusted := author.Revoked && len(author.Untrusted(event.Spans{e.Position.Span()})) > 0
@@ -37,8 +38,9 @@ func (h *History) WriteLines(w io.Writer) error {
 		}
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
-		line = bytes.TrimSuffix(line, []byte("}\n"))
-		if e.ID.Phone != 0 && (e.After != event.ID{} || e.ID.Counter == 1 && h.showsBeginnings(e.Position.Term)) {
+		line = bytes.TrimSuffix(gaps.AddTo(line), []byte("}\n"))
+		gaps = export.Gaps{}
+		if e.ID.Phone != 0 && e.ID.Counter == 1 && e.After.Counter == 0 && !e.LinkUnknown() && h.showsBeginnings(e.Position.Term) {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
 		line = append(line, end...)
@@ -60,27 +62,31 @@ type Line struct {
 	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
 	ForReview bool
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
-	Flagged    bool
-	Ward       string    // its author's first
-	Copied     bool      // its author has been on more than one device
-	after      *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
-	seen       seen
-	again      []event.Position // its later stamps
-	seenAgain  []seen           // at those, if it is an outside write
-	former     event.Position   // where it was, if its site took it in again over a lost page
-	returnedAt event.Position   // where it was then put, once Position has been set to former
-	seenAll    bool             // the export does not say what was seen
+	Flagged bool
+	Ward    string // its author's first
+	Copied  bool   // its author has been on more than one device
+
+	place     event.Place      // where its site listed it, but for any move before a later event of its phone
+	former    []event.Position // the positions that it had had before
+	again     []event.Position // its later stamps
+	seenAgain []event.Spans    // what the servers of those knew, if it is an outside write
+	linked    bool             // the export gives its After, even if that is none
+	seenAll   bool             // the export does not say what was seen
+	misplaced bool             // the export lists it at its position, and not at its place
+	gaps      export.Gaps      // on an export's first line
 }
 
-// link is the After that a line's event gets. Only a site that has its phone can follow that phone's earlier starts.
-func (l Line) link(listed bool) event.ID {
-	switch {
-	case listed && l.after != nil:
-		return *l.after
-	case l.ID.Phone != 0 && l.ID.Counter == 1:
-		return event.Unlinked
+// unstamped reports whether the line is a write that a rescue found in an outbox. Its position is then made up.
+func (l *Line) unstamped() bool {
+	return l.Stamped == 0 && l.Position.Term == unsentTerm(l.Position.Term.Number())
+}
+
+// stamps is every position that the line's event has had, the oldest first.
+func (l *Line) stamps() []event.Position {
+	if l.unstamped() {
+		return nil
 	}
-	return event.ID{}
+	return slices.Concat(l.former, []event.Position{l.Position}, l.again)
 }
 
 // Lines reads an export in JSON Lines. It ends with an error that names the first line that is not from one.
@@ -101,51 +107,113 @@ func Lines(r io.Reader) iter.Seq2[Line, error] {
 	}
 }
 
+// lineFields is what an export's line has besides its write.
+type lineFields struct {
+	export.Gaps
+	ID            event.ID
+	After         *event.ID
+	Position      event.Position
+	Time          int64
+	Stamped       int64
+	Seen          *seen
+	SeenAsWritten *seen `json:"seen_as_written"`
+	Replaces      []event.ID
+	Shown         []event.ID
+	Fields        string
+	Again         []event.Position `json:"stamped_again_at"`
+	SeenAgain     []seen           `json:"seen_again"`
+	Former        []event.Position `json:"former_positions"`
+	FormerlyAt    event.Position   `json:"formerly_at"`
+	ListedBefore  event.Position   `json:"listed_before"`
+	ListedAhead   uint64           `json:"listed_ahead,string"`
+	ForReview     bool             `json:"for_review"`
+	Author        string
+	Ward          string `json:"author_ward"`
+	Copied        bool   `json:"author_copied"`
+}
+
 func parseLine(raw lines.Line) (Line, error) {
 	w, err := raw.Write()
 	if err != nil && !errors.Is(err, event.ErrTooDeep) { // which an earlier release stored
 		return Line{}, err
 	}
-	var in struct {
-		ID        event.ID
-		After     *event.ID
-		Position  event.Position
-		Time      int64
-		Stamped   int64
-		Seen      *seen
-		Replaces  []event.ID
-		Shown     []event.ID
-		Fields    string
-		Again     []event.Position `json:"stamped_again_at"`
-		SeenAgain []seen           `json:"seen_again"`
-		Former    event.Position   `json:"formerly_at"`
-		ForReview bool             `json:"for_review"`
-		Author    string
-		Ward      string `json:"author_ward"`
-		Copied    bool   `json:"author_copied"`
-	}
+	var in lineFields
 	if err := json.Unmarshal(bytes.TrimPrefix(raw.Text, []byte("\ufeff")), &in); err != nil {
 		return Line{}, err
 	}
 	if in.ID == (event.ID{}) || !in.Position.Span().Valid() {
 		return Line{}, errors.New(`it has no "id" or no "position", so it is not from an export`)
 	}
-	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
-	if line.Fields, err = fieldsOf(in.Fields, in.Replaces, in.Shown); err != nil {
-		return Line{}, err
+	if slices.ContainsFunc(slices.Concat(in.Former, in.Again, in.Own, in.Inherited, []event.Position{in.Position}), impossible) {
+		return Line{}, errors.New("it names a position that no server could have given")
 	}
-	line.Stamped = in.Stamped / 1000
-	line.again = in.Again
-	line.seenAgain = in.SeenAgain
-	line.former = in.Former
-	line.after = in.After
-	line.ForReview = in.ForReview
-	line.Flagged = strings.HasSuffix(in.Author, report.AfterRevocation)
-	line.Ward = in.Ward
-	line.Copied = in.Copied
-	line.seen = *cmp.Or(in.Seen, &seen{All: everything})
-	line.seenAll = in.Seen == nil
-	return line, line.Check()
+	line := Line{
+		Position: in.Position, Stamped: in.Stamped / 1000, ForReview: in.ForReview, Ward: in.Ward, Copied: in.Copied,
+		Flagged: strings.HasSuffix(in.Author, report.AfterRevocation),
+		place:   in.place(), former: in.Former, again: in.Again, linked: in.linked(), seenAll: in.Seen == nil, gaps: in.Gaps,
+	}
+	if len(in.Former) == 0 && line.place.Position != in.Position && !in.ForReview {
+		line.former, line.misplaced = []event.Position{line.place.Position}, true
+	}
+	for _, again := range in.SeenAgain {
+		line.seenAgain = append(line.seenAgain, spansIn(again.Essential))
+	}
+	line.Event, err = in.event(w)
+	return line, err
+}
+
+func impossible(at event.Position) bool { return at.Term == 0 || !at.Span().Valid() }
+
+func (in *lineFields) linked() bool {
+	return in.After != nil && in.ID.Phone != 0 && !event.LostLink(in.ID, *in.After)
+}
+
+func (in *lineFields) place() event.Place {
+	switch {
+	case !impossible(in.ListedBefore):
+		place := event.PlaceAt(in.ListedBefore)
+		place.Ahead = in.ListedAhead
+		return place
+	case !impossible(in.FormerlyAt):
+		return event.PlaceAt(in.FormerlyAt)
+	}
+	return event.PlaceAt(in.Position)
+}
+
+// event puts a line's event together as its author wrote it, and checks that before it adds any notes.
+func (in *lineFields) event(w event.Write) (e event.Event, err error) {
+	e = event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}
+	e.Seen = cmp.Or(in.SeenAsWritten, in.Seen).spans()
+	if in.linked() && in.After.Counter != 0 {
+		e.After = *in.After
+	}
+	if e.Fields, err = fieldsOf(in.Fields, in.Replaces, in.Shown); err == nil {
+		err = e.Check()
+	}
+	e.RestateSeen(in.Seen.spans())
+	if in.ID.Phone != 0 && in.ID.Counter == 1 && !in.linked() {
+		e.NoteLinkUnknown()
+	}
+	return e, err
+}
+
+// spans is empty for a line that does not say what was seen.
+func (s *seen) spans() event.Seen {
+	if s == nil {
+		return event.Seen{}
+	}
+	return event.Seen{All: spansIn(s.All), Essential: spansIn(s.Essential)}
+}
+
+func spansIn(ranges [][2]event.Position) event.Spans {
+	var spans []event.Span
+	for _, r := range ranges {
+		span := event.Span{Term: r[0].Term, From: r[0].Seq, To: r[1].Seq}
+		if r[0].Term == r[1].Term && span.Term != 0 && span.Valid() {
+			spans = append(spans, span)
+		}
+	}
+	return newest(event.SpansOf(spans...))
 }
 
 // fieldsOf puts an event's fields together again, byte for byte, from the parts that an export gives.

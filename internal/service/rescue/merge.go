@@ -52,7 +52,7 @@ func (p *Pool) Merge() (*History, error) {
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0
 	}
-	unsent := event.NewTerm(p.roster.Highest().Number()+1, 0).WithPageSize(event.MaxPageSize)
+	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
 	for _, e := range waiting {
 		if len(l.Stamps(e.ID)) == 0 {
@@ -66,6 +66,11 @@ func (p *Pool) Merge() (*History, error) {
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
 	return h, nil
+}
+
+// unsentTerm is made up, for the writes that no server stamped. A real term has a random part.
+func unsentTerm(number uint32) event.Term {
+	return event.NewTerm(number, 0).WithPageSize(event.MaxPageSize)
 }
 
 // absorb runs the ledger's jobs until it has none.

@@ -99,14 +99,12 @@ func TestAnExportCarriesWhatWasSeen(t *testing.T) {
 	offline := site.Write(1, "c")
 	offline.Seen.All = event.Spans{first.Seal.Span().First().Span()}
 	_, export, _ := merge(t, phoneOf(site, 1, []event.Event{offline}, first))
-	var p places
 	var got []event.Spans
 	for line, err := range Lines(strings.NewReader(export)) {
 		must(t, err)
-		got = append(got, p.stretches.Translate(line.seen.All))
-		p.stretches.Note(line.Position, event.Position{Term: 7, Seq: uint32(10 + len(got))})
+		got = append(got, line.Seen.All)
 	}
-	if want := []event.Spans{nil, nil, {{Term: 7, From: 11, To: 11}}}; !reflect.DeepEqual(got, want) {
+	if want := []event.Spans{nil, nil, offline.Seen.All}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

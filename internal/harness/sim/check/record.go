@@ -204,25 +204,24 @@ func (r *Record) Accepted(ids []event.ID) {
 	}
 }
 
-// asWritten takes out of what an accepted entry had seen the positions that only repeat it: each must have an event that
-// its author named under another stamp. An acceptance adds those.
+// asWritten takes a server's notes off an event. An acceptance may add to what the event had seen, but only positions that
+// repeat it: each must have an event that its author named under another stamp. Any other addition is left in.
 func (r *Record) asWritten(e event.Event, w *write) event.Event {
-	if !w.accepted {
-		return e
-	}
-	written := w.Seen
-	strip := func(got, named event.Spans) event.Spans {
+	written := *e.AsWritten()
+	onlyRepeats := func(got, named event.Spans) bool {
 		for _, span := range got.Minus(named) {
 			for at := span.First(); at.Seq <= span.To; at.Seq++ {
-				if other := r.stamps[at]; other == nil || !slices.ContainsFunc(other.stamps, named.Has) {
-					return got
+				if other := r.stamps[at]; !w.accepted || other == nil || !slices.ContainsFunc(other.stamps, named.Has) {
+					return false
 				}
 			}
 		}
-		return got.Intersect(named)
+		return len(named.Minus(got)) == 0
 	}
-	e.Seen = event.Seen{All: strip(e.Seen.All, written.All), Essential: strip(e.Seen.Essential, written.Essential)}
-	return e
+	if !onlyRepeats(e.Seen.All, w.Seen.All) || !onlyRepeats(e.Seen.Essential, w.Seen.Essential) {
+		written.Seen = e.Seen
+	}
+	return written
 }
 
 // sameEvent compares all but an absent body. A server chooses the time of a write that no phone made.

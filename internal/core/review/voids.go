@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/core/order"
 	"lifeboat/internal/format/held"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/moved"
 )
 
 // An event that a revoked server stamped gets a new position when it is accepted. Later ones name its old position in what
-// they had seen, and would no longer replace it.
+// they had seen, so it is given a note of that.
 
 // noteVoid stores where a revoked server had stamped an event.
 func (q *Queue) noteVoid(e *event.Entry) {
@@ -67,51 +67,31 @@ func sortAsStamped(events []event.Event, was map[event.ID]event.Position) {
 	})
 }
 
-// Accept has some held events stamped by place, each after those that it may have seen, and naming their new positions too.
-func (q *Queue) Accept(events []event.Event, place func(event.Event) event.Position) error {
+// Accept has some held events stamped, each after those that it may have seen, and with a note of its void positions.
+// Each keeps the bytes that its author wrote.
+func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Position) error {
 	void, err := q.Voids()
 	if err != nil {
 		return err
 	}
-	var now moved.Stretches
-	foreign := map[event.Term]bool{} // the terms of another site, whose held events were imported
+	positions := map[event.ID][]event.Position{}
+	var unnoted order.Placements // where events are that their phones sent again, and that so have no such note
 	for _, at := range slices.SortedFunc(maps.Keys(void), event.Position.Compare) {
-		if stamps := q.history.Provable(void[at]); len(stamps) > 0 {
-			now.Note(at, stamps[0])
+		positions[void[at]] = append(positions[void[at]], at)
+		if stamps := q.history.Provable(void[at]); len(stamps) > 0 && !q.history.Ledger.Returned().Has(at) {
+			unnoted = unnoted.With(at, event.PlaceAt(stamps[0]))
 		}
-		foreign[at.Term] = !q.history.Opened(at.Term)
 	}
-	was := firstVoids(void)
-	sortAsStamped(events, was)
+	sortAsStamped(events, firstVoids(void))
 	for _, e := range events {
-		old, stamped := was[e.ID]
-		switch {
-		case e.ID.Phone != 0 || foreign[old.Term]:
-			e.Seen = event.Seen{All: restate(e.Seen.All, now, foreign), Essential: restate(e.Seen.Essential, now, foreign)}
-			if e.ID.Phone == 0 && len(e.Seen.Essential) == 0 {
-				e.Seen.Essential = q.history.FollowingNone()
-			}
-		case stamped && len(e.Seen.All) == 0:
-			e.Seen.All = event.Spans{old.Span()} // its successors name that, and may be in the history already
-			if len(e.Seen.Essential) == 0 {      // as up to 0.5.0. It would be taken to follow all that is listed before it.
-				e.Seen.Essential = e.Seen.All.FromStart()
-			}
+		former := positions[e.ID]
+		e.NoteFormerPositions(former...)
+		if len(former) > 0 && e.ID.Phone == 0 && len(e.Seen.Essential) == 0 {
+			// An outside write of 0.5.0 names nothing, and would be taken to follow all that is listed before it.
+			e.RestateSeen(event.Seen{All: e.Seen.All, Essential: event.Spans{former[0].Span()}.FromStart()})
 		}
-		if at := place(e); stamped {
-			now.Note(old, at)
-		}
+		unnoted.Restate(&e)
+		stamp(e)
 	}
 	return nil
-}
-
-// restate adds the new positions of what was seen, and leaves out those that mean nothing in this site.
-func restate(seen event.Spans, now moved.Stretches, foreign map[event.Term]bool) (kept event.Spans) {
-	var ranges []moved.Range
-	for _, span := range seen {
-		ranges = append(ranges, moved.Range{span.First(), span.Last()})
-		if !foreign[span.Term] {
-			kept = append(kept, span)
-		}
-	}
-	return moved.WithRoom(kept, now.Translate(ranges)...)
 }

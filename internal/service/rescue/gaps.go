@@ -1,0 +1,63 @@
+package rescue
+
+import (
+	"context"
+	"slices"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// foreign is the part of a set that is in other sites' terms.
+func foreign(s *server.Server, set event.Spans) event.Spans {
+	return slices.DeleteFunc(slices.Clone(set), func(span event.Span) bool { return isOwnTerm(s, span.Term) })
+}
+
+// recordExtent puts on the roster how much history the former site had, before any of it is stamped. The site then says
+// what it lacks, whether the file had gaps or the import is cut short.
+func recordExtent(s *server.Server, survey Survey) error {
+	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited)}
+	_, recorded := s.Roster().ImportStart(record.Extent)
+	isNews := len(record.Extent.Union(record.Inherited).Minus(s.Roster().FormerExtent())) > 0
+	// What 0.6.0 imported has no notes, so it would all seem to be missing.
+	if !isNews || !recorded && isOfAnImportedSite(s, survey) {
+		return nil
+	}
+	return s.RecordImport(record)
+}
+
+// recordFound closes the gaps whose events the file has shown to be here under other positions.
+func (im *importer) recordFound(ctx context.Context) (refused error) {
+	var found event.Spans
+	for _, p := range im.unnoted {
+		found = found.Extend(p.Span)
+	}
+	if err := im.site.Do(ctx, func(s *server.Server) {
+		if found = found.Intersect(s.FormerGaps()); len(found) > 0 {
+			refused = s.RecordImport(roster.Import{Found: found})
+		}
+	}); err != nil {
+		return err
+	}
+	return refused
+}
+
+// findEarlierImport prepares to fit the file's records in among their site's others, if any of those have been imported.
+func (im *importer) findEarlierImport(ctx context.Context) error {
+	var snapshot *server.Snapshot
+	var extent event.Spans
+	var start event.Position
+	err := im.site.Do(ctx, func(s *server.Server) {
+		extent = foreign(s, im.survey.Extent)
+		var recorded bool
+		start, recorded = s.Roster().ImportStart(extent)
+		if recorded || len(s.Returned().FromStart().Intersect(extent)) > 0 {
+			snapshot = s.Snapshot()
+		}
+	})
+	if err == nil && snapshot != nil {
+		im.fitting, err = fittingFor(snapshot, extent, start)
+	}
+	return err
+}
