@@ -48,7 +48,7 @@ func newMissingCommand() *cobra.Command {
 func printMissing(w io.Writer, m server.Missing) error {
 	t := newTable(w)
 	t.row("%s", control.Describe(m.Standing))
-	if m.Missing == 0 {
+	if m.Missing+len(m.Named) == 0 {
 		t.row("Nothing is known to be missing.")
 	}
 	if len(m.Find) > 0 {
@@ -68,6 +68,12 @@ func printMissing(w io.Writer, m server.Missing) error {
 	}
 	for _, r := range m.Unnamed {
 		t.row("  %s-%d\t%d entries%s", r.First, r.Last.Seq, r.Entries, writtenOff(r.WrittenOff))
+	}
+	if len(m.Named) > 0 {
+		t.row("\nThese have not arrived, and are known only because other records name them:")
+	}
+	for _, gap := range m.Named {
+		t.row("  %s\ton %q\tby %s%s", gap.ID, gap.Type+" "+gap.Key, gap.Author, writtenOff(gap.WrittenOff))
 	}
 	return t.Flush()
 }

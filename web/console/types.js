@@ -145,6 +145,7 @@
  * @property {(Gaps["find"][number] & {last_carer: string, last_record?: string})[]} phones
  * @property {number} uncounted
  * @property {number} unproved
+ * @property {(Entity & {id: string, author: string, written_off?: boolean})[]} named
  */
 
 /** @typedef {{type: string, key: string}} Entity */

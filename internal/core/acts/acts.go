@@ -25,7 +25,9 @@ import (
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/terms"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 // A Desk checks an operator's requests. Apart from Retirements, it changes nothing itself.
@@ -82,23 +84,31 @@ func (d *Desk) WriteOffPhone(name string, off bool) (*roster.Change, error) {
 	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}}, nil
 }
 
-// WriteOffGap gives up those of some positions that are missing, or undoes that.
+// WriteOffGap gives up those of some positions that are missing, or undoes that. Given every position, it does the same
+// for the lost writes that have none.
 func (d *Desk) WriteOffGap(gap event.Spans, off bool) (*roster.Change, error) {
+	var unsent stretch.Ranges
+	if len(d.history.Stamped().Minus(gap)) == 0 {
+		for _, id := range d.history.Unsent().Lost {
+			unsent.Add(id)
+		}
+	}
 	if !off {
-		if len(gap.Intersect(d.history.Roster.WrittenOff())) == 0 {
+		unsent = unsent.Intersect(d.history.Roster.UnsentWrittenOff())
+		if len(gap.Intersect(d.history.Roster.WrittenOff()))+len(unsent) == 0 {
 			return nil, errors.New("nothing is written off at those positions")
 		}
-		return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: true}}, nil
+		return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: true}, Unsent: unsent}, nil
 	}
 	gap = gap.Intersect(d.history.Stamped())
 	gap = gap.Minus(d.history.Ledger.Held(gap))
-	if len(gap) == 0 {
+	if len(gap)+len(unsent) == 0 {
 		return nil, errors.New("nothing is missing at those positions")
 	}
-	if !d.terms.HasRoom(len(gap.Append(nil))) {
+	if !d.terms.HasRoom(len(gap.Append(nil)) + len(pack.Encode(unsent))) {
 		return nil, errors.New("those gaps are in too many pieces to record; write off one range at a time, and restart the server when that is refused too")
 	}
-	return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap}}, nil
+	return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap}, Unsent: unsent}, nil
 }
 
 // ChangeWard has a phone serve another ward or, with none, every ward.

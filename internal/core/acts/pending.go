@@ -80,7 +80,7 @@ func (d *Desk) describe(c roster.Change) string {
 		return fmt.Sprintf("the finding that %d entries are lost, up to %s", d.history.Unaccounted(c.Reached).Len(), c.Reached[len(c.Reached)-1].Last())
 	}
 	gap := c.WriteOff.Gap.Intersect(d.history.Stamped())
-	text := fmt.Sprintf("the write-off of %d missing entries", gap.Len()-d.history.Ledger.CountHeld(gap))
+	text := fmt.Sprintf("the write-off of %d missing entries", gap.Len()-d.history.Ledger.CountHeld(gap)+c.Unsent.Len())
 	if c.WriteOff.Line != 0 {
 		text = "the write-off of phone " + label(c.WriteOff.Line)
 	}

@@ -68,8 +68,8 @@ type Source struct {
 // of the entries, and the standing is still that of them all.
 func (s Source) Reader(entity event.Entity, thin event.Thinner) func() (Chart, error) {
 	h := s.History
-	read := h.Ledger.Chart(entity, h.Stamped(), thin)
 	j := s.judge(entity, s.spans())
+	read := h.Ledger.Chart(entity, h.Stamped(), thin)
 	return func() (Chart, error) {
 		held, err := read()
 		return j.chartOf(held), err
@@ -97,12 +97,17 @@ type judge struct {
 
 type siteSpans struct {
 	extent, known, writtenOff event.Spans
-	formerGaps                bool // a former site was imported only in part
+	formerGaps                bool           // a former site was imported only in part
+	awaited                   ledger.Awaited // empty in a rebuild, when most of them are on their way
 }
 
 func (s Source) spans() siteSpans {
 	h := s.History
-	return siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(), formerGaps: len(h.FormerGaps()) > 0}
+	site := siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(), formerGaps: len(h.FormerGaps()) > 0}
+	if s.Site.State != report.Rebuilding {
+		site.awaited = h.Ledger.Awaited()
+	}
+	return site
 }
 
 func (s Source) judge(entity event.Entity, site siteSpans) judge {
@@ -123,7 +128,7 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 		held.Doubtful = unnamed
 	}
 	chart.Unnamed, chart.Absent = j.guide.Narrow(j.entity, j.tag, held.Doubtful, unnamed)
-	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced || j.formerGaps && held.Imported
+	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced || j.formerGaps && held.Imported || len(j.awaited) > 0 && held.NamesAwaited
 	holes := held.Holes
 	doubtful := chart.Unnamed
 	if j.site.State == report.Rebuilding && chart.Unplaced {

@@ -35,5 +35,5 @@ func (st Standings) Basis() event.Hash {
 	unnamed := st.site.extent.Minus(st.site.known)
 	return sha256.Sum256(fmt.Appendln(nil,
 		s.Site.State, s.Site.Best, s.HeardEnough, unnamed, st.site.writtenOff, st.site.formerGaps,
-		s.Guide.Covered(), s.Guide.Counted(), s.Guide.Unproved()))
+		st.site.awaited.Sum(), s.Guide.Covered(), s.Guide.Counted(), s.Guide.Unproved()))
 }

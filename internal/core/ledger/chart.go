@@ -24,6 +24,8 @@ type Chart struct {
 	Seconds []event.Entry
 	// Imported is set if any entry had another position before, even one that a thinner dropped.
 	Imported bool
+	// NamesAwaited is set likewise if any entry has an edge to an event that Ledger.Awaited last gave.
+	NamesAwaited bool
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -95,10 +97,11 @@ func (r *chartReader) clear(entries []event.Entry) {
 	}
 }
 
-// noteExceptions notes the second stamps, the holes and the imports.
+// noteExceptions notes the second stamps, the holes, the imports and the edges that lead nowhere.
 func (r *chartReader) noteExceptions(entries []event.Entry) {
 	for i := range entries {
 		r.chart.Imported = r.chart.Imported || entries[i].Fields.Get(event.TagFormerPositions) != ""
+		r.chart.NamesAwaited = r.chart.NamesAwaited || r.view.awaited.NamedBy(&entries[i].Event)
 		switch e := &entries[i]; {
 		case r.view.order.Seconds[e.Position]:
 			second := *e

@@ -64,14 +64,16 @@ type sliceState struct {
 type author struct {
 	_      struct{} `cbor:",toarray"`
 	First  event.ID
-	After  event.ID
-	Stamps []byte // for each, how far the counter and the sequence number are from the last, as varints
+	After  event.ID // its link or, for an outside write, its packed event.Caller
+	Stamps []byte   // for each, how far the counter and the sequence number are from the last, as varints
 
 	counter, seq uint32
 }
 
 func (a *author) add(e *event.Entry) {
-	if e.After.Counter != 0 && (!event.LostLink(e.ID, e.After) || a.After.Counter == 0) {
+	if caller := e.Caller(); caller != (event.Caller{}) {
+		a.After = caller.Pack()
+	} else if e.After.Counter != 0 && (!event.LostLink(e.ID, e.After) || a.After.Counter == 0) {
 		a.After = e.After
 	}
 	a.Stamps = binary.AppendVarint(a.Stamps, int64(e.ID.Counter)-int64(a.counter))
@@ -150,7 +152,11 @@ func (d *draft) eachStamp(stamps *order.Index) {
 			stamps.Add(id, at)
 			last = id
 		}
-		stamps.Link(last, a.After)
+		if last.Phone == 0 {
+			stamps.NoteKeyCheck(last, event.UnpackCaller(a.After).KeyCheck)
+		} else {
+			stamps.Link(last, a.After)
+		}
 	}
 }
 

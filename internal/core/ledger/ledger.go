@@ -45,6 +45,7 @@ type Ledger struct {
 	sorted        []*decodedPage // cached
 	known         event.Spans
 	returned      event.Spans
+	awaited       awaited
 	newlyReturned []event.Span // not yet merged into returned
 	stamps        *order.Index
 	writers       writers
@@ -110,6 +111,7 @@ func (l *Ledger) install(d *draft) {
 		d.eachStamp(l.stamps)
 		l.writers.addPage(d)
 		l.takeNotes(d)
+		l.followPagesEdges(d)
 	}
 	if old != nil {
 		l.unfiled -= old.stampedBytes

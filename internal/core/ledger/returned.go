@@ -18,22 +18,27 @@ func (l *Ledger) Returned() event.Spans {
 // Returned is the ledger's.
 func (v *View) Returned() event.Spans { return v.returned }
 
-// pageNotes sums up the servers' notes on a page's entries, so that a restart need not read those. Few pages have any.
+// pageNotes sums up the fields of a page's entries, so that a restart need not read those.
 type pageNotes struct {
-	Returned event.Spans `cbor:"1,keyasint,omitzero"`
-	Unlinked []event.ID  `cbor:"2,keyasint,omitempty"` // the first events of boots whose links are unknown
-	Placed   bool        `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
+	Returned event.Spans     `cbor:"1,keyasint,omitzero"`
+	Unlinked []event.ID      `cbor:"2,keyasint,omitempty"` // the first events of boots whose links are unknown
+	Placed   bool            `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
+	Named    []namedCounters `cbor:"4,keyasint,omitempty"`
 }
 
-func (n *pageNotes) isEmpty() bool { return len(n.Returned)+len(n.Unlinked) == 0 && !n.Placed }
+func (n *pageNotes) isEmpty() bool {
+	return len(n.Returned)+len(n.Unlinked)+len(n.Named) == 0 && !n.Placed
+}
 
 func notesOf(entries []*event.Entry) (notes pageNotes) {
 	var returned []event.Span
+	var named []event.ID
 	for _, e := range entries {
 		if e.Fields == "" {
 			continue
 		}
 		returned = appendFormer(returned, e)
+		named = slices.AppendSeq(named, e.Fields.Edges())
 		if e.ID.Counter == 1 && e.LinkUnknown() {
 			notes.Unlinked = append(notes.Unlinked, e.ID)
 		}
@@ -42,6 +47,7 @@ func notesOf(entries []*event.Entry) (notes pageNotes) {
 		}
 	}
 	notes.Returned = slices.Clone(event.SpansOf(returned...))
+	notes.Named = packNamed(named)
 	return notes
 }
 

@@ -87,7 +87,8 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	l.known = l.known.Union(s.known)
 	l.stamps.AddEntry(&entry)
 	l.newlyReturned = appendFormer(l.newlyReturned, &entry)
-	if tag, tagged := event.TagIn(e.ID, e.After); tagged {
+	l.followEdges(&entry)
+	if tag := e.Caller().Token; tag != 0 {
 		l.writers.add(tag, event.Spans{t.last.Span()})
 	}
 	return t.last

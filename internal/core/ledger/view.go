@@ -16,6 +16,7 @@ type View struct {
 	order        *order.Order
 	known        event.Spans
 	returned     event.Spans
+	awaited      Awaited // as Ledger.Awaited last gave it
 	// Sure leaves out of the history the entries whose place in it is not known.
 	Sure bool
 }
@@ -28,6 +29,7 @@ func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
 
 func (l *Ledger) viewOf(decodedPages []*decodedPage) *View {
 	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known, returned: l.Returned()}
+	v.awaited = l.awaited.current
 	filling, _ := l.Filling()
 	if i := v.find(filling); i < len(decodedPages) && decodedPages[i].page == filling {
 		v.decodedPages[i] = new(*decodedPages[i])

@@ -31,7 +31,7 @@ func (w writers) addPage(d *draft) {
 	found := map[event.TokenTag][]event.Span{}
 	for i := range d.authors {
 		a := &d.authors[i]
-		if tag, tagged := event.TagIn(a.First, a.After); tagged {
+		if tag := event.UnpackCaller(a.After).Token; a.First.Phone == 0 && tag != 0 {
 			for _, at := range a.stamps(d.decodedPage.page.Term) {
 				found[tag] = append(found[tag], at.Span())
 			}

@@ -50,6 +50,9 @@ func (x *Index) boot(id event.ID) *boot {
 func (x *Index) AddEntry(e *event.Entry) {
 	x.Add(e.ID, e.Position)
 	x.Link(e.ID, e.After)
+	if check := e.Caller().KeyCheck; check != 0 {
+		x.NoteKeyCheck(e.ID, check)
+	}
 	linkUnknown := e.ID.Phone != 0 && e.LinkUnknown()
 	if linkUnknown && e.ID.Counter == 1 {
 		x.Link(e.ID, event.Unlinked)
@@ -104,9 +107,6 @@ func (x *Index) addLater(id event.ID, at event.Position) {
 // Link notes that the boot of an event began after another event of the same phone.
 func (x *Index) Link(id, after event.ID) {
 	if id.Phone == 0 {
-		if !event.LostLink(id, after) {
-			x.noteKeyCheck(id, after.Boot)
-		}
 		return
 	}
 	switch b := x.boot(id); {

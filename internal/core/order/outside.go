@@ -34,12 +34,12 @@ func (x *Index) addLone(id event.ID, at event.Position) bool {
 	}
 	delete(x.lones, id.Boot)
 	x.addToBoot(event.ID{Boot: id.Boot, Counter: first.counter}, first.position())
-	x.noteKeyCheck(id, first.check)
+	x.NoteKeyCheck(id, first.check)
 	return false
 }
 
 // KeyCheck is what the stamped events of an outside write's boot have of their key's hash, beyond that boot. It is zero
-// if they have none. Their After carries it.
+// if they have none.
 func (x *Index) KeyCheck(id event.ID) uint64 {
 	if b := x.boots[id.OfBoot()]; b != nil {
 		return b.after.Boot
@@ -47,8 +47,8 @@ func (x *Index) KeyCheck(id event.ID) uint64 {
 	return x.lones[id.Boot].check
 }
 
-// noteKeyCheck follows a stamp. Of two that differ it keeps the higher, in whichever order they come.
-func (x *Index) noteKeyCheck(id event.ID, check uint64) {
+// NoteKeyCheck follows a stamp. Of two that differ it keeps the higher, in whichever order they come.
+func (x *Index) NoteKeyCheck(id event.ID, check uint64) {
 	if l, isLone := x.loneOf(id); isLone {
 		l.check = max(l.check, check)
 		x.lones[id.Boot] = l

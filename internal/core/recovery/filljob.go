@@ -100,6 +100,8 @@ func sameHeader(named, copied event.Event) bool {
 	copied.Body = nil
 	if named.ID.Phone == 0 {
 		copied.Time = named.Time // a write through the API is timed by whichever server took it
+		// The id stands for the rest, which releases have stored in different ways.
+		copied.After, copied.Fields = named.After, named.Fields
 	}
 	return bytes.Equal(named.Append(nil), copied.Append(nil))
 }

@@ -16,12 +16,15 @@ import (
 func Shortfall(h *history.History, awaitsStragglers func() bool) State {
 	missing, writtenOff := h.Missing()
 	switch {
-	case missing <= writtenOff:
-		return ""
-	case awaitsStragglers():
+	case missing > writtenOff && awaitsStragglers():
 		return Rebuilding
+	case missing > writtenOff:
+		return Gaps
 	}
-	return Gaps
+	if unsent := h.Unsent(); len(unsent.Lost) > unsent.WrittenOff {
+		return Gaps
+	}
+	return ""
 }
 
 // Best is the state that a roll call allows, where nothing is known to be missing.
@@ -44,6 +47,12 @@ type Evidence struct {
 // StandingOf weighs the evidence. All that the state does not vouch for is among the exceptions, in words.
 func StandingOf(h *history.History, e Evidence) Standing {
 	missing, writtenOff := h.Missing()
+	var unsent history.Unsent
+	if e.Shortfall != Rebuilding {
+		unsent = h.Unsent()
+	}
+	missing += len(unsent.Lost)
+	writtenOff += unsent.WrittenOff
 	st := Standing{
 		State:   cmp.Or(e.Shortfall, Best(e.Roll)),
 		Best:    Best(e.Roll),
@@ -63,6 +72,9 @@ func StandingOf(h *history.History, e Evidence) Standing {
 	}
 	if lacked := h.FormerGaps().Len(); lacked > 0 && st.State != Rebuilding {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries of a former site that are not here; import an export that has them", lacked))
+	}
+	if unsent.Awaited > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d records that others name, and that have not arrived", unsent.Awaited))
 	}
 	if e.Voided > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", e.Voided))

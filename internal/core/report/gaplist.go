@@ -154,6 +154,9 @@ func (s *Snapshot) ListGaps(l Listing) (*GapList, error) {
 	list.Head = Missing{Standing: s.standing, Unnamed: s.ranges(unnamed), Find: search.leads(unnamed), Next: chosen.next}
 	list.Head.Uncounted = unnamed.Minus(s.Counted()).Len()
 	list.Head.Unproved = s.guide.Unproved().Len()
+	if err == nil {
+		list.Head.Named, err = s.namedGaps()
+	}
 	return list, err
 }
 

@@ -17,6 +17,8 @@ type Missing struct {
 	Unproved int          `json:"unproved"`
 	Entities []EntityGaps `json:"entities"`
 	Find     []Lead       `json:"find"` // the most promising first
+	// Named is the first thousand records that are known only because another names them.
+	Named []NamedGap `json:"named"`
 	// Next is set if there are too many holes for one answer. A listing from there gives the next part.
 	Next event.Position `json:"next,omitzero"`
 }

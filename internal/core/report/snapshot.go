@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -26,6 +27,8 @@ type Snapshot struct {
 	known      event.Spans
 	writtenOff event.Spans
 	formerGaps event.Spans
+	awaited    ledger.Awaited
+	unsentOff  stretch.Ranges
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
 	copied     []event.PhoneID // of the former phones
@@ -71,6 +74,9 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		intruded:   intruded,
 	}
 	s.Sure = standing.State == Rebuilding
+	if standing.State != Rebuilding {
+		s.awaited, s.unsentOff = h.Ledger.Awaited(), h.Roster.UnsentWrittenOff()
+	}
 	for _, m := range h.Roster.Members() {
 		s.members[m.Line] = m
 	}

@@ -15,14 +15,14 @@ var ErrKeyReused = errors.New("that idempotency key has already been used for a 
 var errKeysCollide = fmt.Errorf("%w, or has the same short hash as one that has; send this write under another key", ErrKeyReused)
 
 // KeyedEvent is the event of a write that no phone authored. The same key and write give the same id on any server: the
-// key makes its boot number, and the write its counter. It follows no other, so its After has more of the key's hash.
+// key makes its boot number, and the write its counter. A field has more of the key's hash.
 func KeyedEvent(key string, w event.Write) event.Event {
 	e := event.Event{Kind: w.Kind, Entities: w.Entities, Fields: w.Fields(), Body: w.Body}
 	keySum := sha256.Sum256([]byte("K" + key))
 	writeSum := sha256.Sum256(e.Append([]byte{'W'}))
 	e.ID.Boot = binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits)
 	e.ID.Counter = max(1, binary.BigEndian.Uint32(writeSum[:])>>1)
-	e.After = event.ID{Boot: binary.BigEndian.Uint64(keySum[8:]) >> (64 - event.BootBits), Counter: 1}
+	e.Fields = e.Fields.WithCaller(event.Caller{KeyCheck: binary.BigEndian.Uint64(keySum[8:]) >> (64 - event.BootBits)})
 	return e
 }
 
@@ -35,7 +35,7 @@ func (q *Sequencer) CheckKey(e *event.Event) error {
 		return ErrKeyReused
 	case len(known.OfKey(id)) > 1:
 		return q.clash(id)
-	case check != 0 && check != e.After.Boot:
+	case check != 0 && check != e.Caller().KeyCheck:
 		return errKeysCollide
 	}
 	return nil

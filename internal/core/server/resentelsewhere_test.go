@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -52,9 +51,16 @@ func TestAWriteThatIsSentAgainAfterItsPredecessorStaysThere(t *testing.T) {
 	}
 }
 
-func TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace(t *testing.T) {
-	history := resentToAnOlderLeader(t, false).history()
-	knownbug.Expect(t, "K15", strings.HasSuffix(history[1], ":70}"), "it has moved before its predecessor: %q", history)
+// This is a stated limit of promise 3: no server can tell which of the two stamps was made first.
+func TestAWriteThatTwoLeadersStampedIsListedOnceAtItsLowerStampAndShowsBoth(t *testing.T) {
+	s := resentToAnOlderLeader(t, false)
+	chart := must(s.server.Charts()(pressure(70).Entities[0], nil))
+	if len(chart) != 2 || !strings.HasSuffix(string(chart[0].Body), ":70}") || len(chart[0].Again) != 1 {
+		t.Fatalf("the chart is %+v", chart)
+	}
+	if !chart[1].Position.Before(chart[0].Again[0]) || chart[0].Postdates(&chart[1]) || chart[1].Postdates(&chart[0]) {
+		t.Errorf("one of them is taken to follow the other: %+v", chart)
+	}
 }
 
 func TestAWriteThatHasMovedBeforeItsPredecessorRaisesAnAlert(t *testing.T) {
@@ -130,7 +136,9 @@ func TestAWriteThatIsSentAgainAfterAFailoverStillReplacesTheOneBefore(t *testing
 	}
 }
 
-func TestAWriteThatIsSentAgainToAServerThatKnowsOfNoneStillReplacesTheOneBefore(t *testing.T) {
+// This is a stated limit of promise 6. The history would be the same if the second server had taken green first, and red
+// were the caller's last word.
+func TestAWriteThatIsSentAgainToAServerThatKnowsOfNoneIsInDisputeWithTheOneBefore(t *testing.T) {
 	s, phones := working(t, "a", "b", "c", "d", "e")
 	green := outsideTriage("green")
 	s.putAway(phones[3:]...)
@@ -145,10 +153,13 @@ func TestAWriteThatIsSentAgainToAServerThatKnowsOfNoneStillReplacesTheOneBefore(
 	s.wake(phones[:3]...)
 	s.run(10 * time.Second)
 	p := s.patient()
-	if p.Triage.Category != "green" && len(p.Alerts) == 0 {
-		t.Fatalf("the triage is %s, with no alert", p.Triage.Category)
+	if p.Triage.Category != "red" || len(p.Alerts) != 1 || len(p.Alerts[0].Events) != 2 {
+		t.Fatalf("the triage is %s, with the alerts %+v", p.Triage.Category, p.Alerts)
 	}
-	knownbug.Expect(t, "N353", len(p.Alerts) == 0, "the triage is %s, in dispute", p.Triage.Category)
+	must(s.server.Submit("green again", green))
+	if p := s.patient(); p.Triage.Category != "green" || len(p.Alerts) > 0 {
+		t.Errorf("after a new triage it is %s, with the alerts %+v", p.Triage.Category, p.Alerts)
+	}
 }
 
 func TestTheHistoryThatIsExportedKeepsTheDisputeOfAWriteThatWasSentAgain(t *testing.T) {

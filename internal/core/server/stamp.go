@@ -105,7 +105,7 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 	}
 	e := sequencer.KeyedEvent(key, w)
 	if token != (event.Hash{}) {
-		e.After.Counter = uint32(event.TagOf(token))
+		e.Fields = e.Fields.WithCaller(event.Caller{KeyCheck: e.Caller().KeyCheck, Token: event.TagOf(token)})
 	}
 	if s.terms.Open() == 0 {
 		return e.ID, ErrNotStamping

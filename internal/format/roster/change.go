@@ -39,6 +39,8 @@ type Change struct {
 	FormerCopied []event.PhoneID `cbor:"80,keyasint,omitempty"`
 	// Import says how much history another site had, whose events are being imported.
 	Import *Import `cbor:"124,keyasint,omitempty"`
+	// Unsent goes with a WriteOff: writes that have no position, and are known only because an edge names them.
+	Unsent stretch.Ranges `cbor:"125,keyasint,omitempty"`
 	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.

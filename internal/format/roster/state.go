@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -16,6 +17,7 @@ type state struct {
 	clones       []Clone
 	former       map[event.PhoneID]string // the wards of imported events' authors
 	later        map[event.PhoneID]bool   // those of them that the first import did not have
+	unsentOff    stretch.Ranges
 	formerCopied []event.PhoneID
 	imports      imports
 	addresses    []string
@@ -138,7 +140,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 			r.members[i].Ward = c.Assign.Ward
 		}
 	case c.WriteOff != nil:
-		r.writeOff(*c.WriteOff)
+		r.writeOff(*c.WriteOff, c.Unsent)
 	case len(c.Reached) > 0:
 		r.reached = r.reached.Union(c.Reached)
 	case len(c.Found) > 0:
@@ -195,18 +197,23 @@ func (r *Roster) close(c Closing) {
 	}
 }
 
-func (r *Roster) writeOff(w WriteOff) {
+func (r *Roster) writeOff(w WriteOff, unsent stretch.Ranges) {
 	if i, ok := r.byLine[w.Line]; ok {
 		r.members[i].WrittenOff = !w.Undo
 		r.members[i].Superseded = false
 	}
 	if w.Undo {
 		r.writtenOff = r.writtenOff.Minus(w.Gap)
+		r.unsentOff = r.unsentOff.Minus(unsent)
 	} else {
 		r.writtenOff = r.writtenOff.Union(w.Gap)
 		r.givenUp = r.givenUp.Union(w.Gap)
+		r.unsentOff = r.unsentOff.Union(unsent)
 	}
 }
+
+// UnsentWrittenOff is the writes with no position that the operator has stopped waiting for. It is not to be changed.
+func (r *Roster) UnsentWrittenOff() stretch.Ranges { return r.unsentOff }
 
 // Members is every line, in order of enrolment. It is the roster's own list, to be read and not kept.
 func (r *Roster) Members() []Member { return slices.Clip(r.members) }

@@ -30,7 +30,7 @@ func (w *World) followOutsideWrites() {
 func (o *outsideWrite) try(l *leader) (done bool) {
 	record := l.world.record
 	if o.sentTo != l || l.world.now-o.sentAt > outsideTimeout {
-		record.Expect(event.Event{After: sequencer.KeyedEvent(o.Form, o.Write).After, Kind: o.Kind, Entities: o.Entities, Body: o.Body})
+		record.Expect(event.Event{Fields: sequencer.KeyedEvent(o.Form, o.Write).Fields, Kind: o.Kind, Entities: o.Entities, Body: o.Body})
 		id, err := l.core.Submit(o.Form, o.Write)
 		record.Fail(err)
 		if o.sentTo != nil && id != o.id {

@@ -17,10 +17,11 @@ type Fields string
 type Tag uint8
 
 // The tags below FirstServerTag are the author's, and are part of what it signs. The rest are a server's notes on an
-// event that it stamps again, as an import or a review does. [Event.AsWritten] removes those.
+// event that it stamps. [Event.AsWritten] removes those.
 const (
 	TagReplaces Tag = 1 // the ids of the records that this one replaces
 	TagShown    Tag = 2 // the ids of other records that its author was shown
+	TagKeyCheck Tag = 3 // see Caller
 
 	FirstServerTag     Tag = 128
 	TagFormerPositions Tag = 128 // the positions that the event has had before
@@ -28,6 +29,7 @@ const (
 	TagOvertaken       Tag = 130 // where a later event of its phone was listed when it was stamped
 	TagLinkUnknown     Tag = 131 // the export that it came from did not give its After
 	TagSeenAsWritten   Tag = 132 // its author's Seen, if a server has restated that
+	TagToken           Tag = 133 // see Caller
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.

@@ -43,3 +43,51 @@ func TestEdgesOutliveARestartARebuildAndAMoveToAnotherSite(t *testing.T) {
 	moved.importLines(exportOf(s))
 	exportOf(moved)
 }
+
+// withAnUnsentWriteNamed has a phone write an allergy while it is away, and another name that in an order.
+func withAnUnsentWriteNamed(t *testing.T) (_ *site, allergy event.Event) {
+	s := newSite(t, 4, server.Config{PageSize: 4})
+	own := must(s.phones[3].Write(must(event.ParseWrite([]byte(line("P-2", "register", `{"ward":"1"}`))))))
+	s.await(v1+"status", fields{"events": "1", "unsafe": "0"})
+	s.phones[3].Close()
+	s.phones = s.phones[:3]
+	order := must(event.ParseWrite([]byte(line("P-1", "note", `{}`))))
+	own.Counter++
+	allergy = event.Event{ID: own, Kind: "allergy", Entities: order.Entities, Body: []byte(`{"substance":"latex"}`)}
+	order.Shown = []event.ID{allergy.ID}
+	must(s.phones[0].Write(order))
+	s.write(0, line("P-2", "note", `{}`), line("P-2", "note", `{}`), line("P-2", "note", `{}`))
+	s.await(v1+"status", fields{"events": "5", "unsafe": "0", "missing": "0", "except": "1 records that others name"})
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"": "may belong to this chart"})
+	s.expect(request{path: v1 + "charts/patient/P-2"}, 200, fields{"": "Nothing is missing"})
+	return s, allergy
+}
+
+func TestAWriteThatAnEdgeNamesIsNoGapOnceItArrives(t *testing.T) {
+	t.Parallel()
+	s, allergy := withAnUnsentWriteNamed(t)
+	check(s.api.do(t.Context(), func(srv *server.Server) { must(srv.Import(allergy, 0)) }))
+	s.await(v1+"status", fields{"events": "6", "except": "[]"})
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"": "Nothing is missing"})
+	s.expect(request{path: v1 + "missing"}, 200, fields{"named": "[]"})
+}
+
+func TestALostPhonesWriteThatAnEdgeNamesIsAGapUntilItIsWrittenOff(t *testing.T) {
+	t.Parallel()
+	s, allergy := withAnUnsentWriteNamed(t)
+	s.do(request{path: v1 + "write-offs", body: `{"phone":"phone-3"}`})
+	for _, start := range []func(){s.serve, s.replace} {
+		s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
+		s.stop()
+		start()
+	}
+	s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
+	s.expect(request{path: v1 + "missing"}, 200, fields{"named.0.id": allergy.ID.String(), "named.0.key": "P-1", "named.0.author": "phone-3"})
+	s.do(request{path: v1 + "write-offs", body: `{"gaps":true}`})
+	s.stop()
+	s.replace()
+	s.await(v1+"status", fields{"state": "whole", "missing": "1", "except": "1 missing entries, written off"})
+	s.expect(request{path: v1 + "missing"}, 200, fields{"named.0.written_off": "true"})
+	s.do(request{path: v1 + "write-offs", body: `{"gaps":true,"undo":true}`})
+	s.await(v1+"status", fields{"state": "gaps"})
+}

@@ -22,6 +22,9 @@ func (l List) WriteCharts(w io.Writer) error {
 		row := []string{c.Key, c.Type, c.inCareText(), c.Name, c.Ward, c.Bed, strconv.Itoa(c.Missing)}
 		rows = append(rows, slices.Concat(row, latest, []string{strconv.FormatBool(c.PlaceUnsure)}))
 	}
+	for _, gap := range l.Named {
+		rows = append(rows, []string{gap.Key, gap.Type, "", "", "", "", "1", "not known; its id is " + gap.ID.String(), gap.Author, ""})
+	}
 	if l.Uncounted > 0 {
 		rows = append(rows, []string{"", "any chart may lack these", "", "", "", "", strconv.Itoa(l.Uncounted), "", "", "", ""})
 	}

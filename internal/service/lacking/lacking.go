@@ -24,11 +24,12 @@ const (
 
 // A List is all that is known to be missing.
 type List struct {
-	Standing  report.Standing `json:"standing"`
-	Charts    []Chart         `json:"charts"`    // patients in care first, by ward and bed
-	Phones    []Phone         `json:"phones"`    // the most promising first
-	Uncounted int             `json:"uncounted"` // missing entries that are in no chart's count
-	Unproved  int             `json:"unproved"`  // those that are counted on a revoked server's word
+	Standing  report.Standing   `json:"standing"`
+	Charts    []Chart           `json:"charts"`    // patients in care first, by ward and bed
+	Phones    []Phone           `json:"phones"`    // the most promising first
+	Uncounted int               `json:"uncounted"` // missing entries that are in no chart's count
+	Unproved  int               `json:"unproved"`  // those that are counted on a revoked server's word
+	Named     []report.NamedGap `json:"named"`
 }
 
 // A Chart lacks something. Who and where its patient is goes by the records that are here, and by the
@@ -64,7 +65,7 @@ func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List,
 	if err != nil {
 		return List{}, err
 	}
-	list := List{Standing: gaps.Head.Standing, Uncounted: gaps.Head.Uncounted, Unproved: gaps.Head.Unproved}
+	list := List{Standing: gaps.Head.Standing, Uncounted: gaps.Head.Uncounted, Unproved: gaps.Head.Unproved, Named: gaps.Head.Named}
 	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.FullestCharts())
 	if err != nil {
 		return List{}, err

@@ -109,11 +109,12 @@ export function missingScreen() {
     const unknown = list.charts.filter((chart) => chart.care_unknown);
     const others = list.charts.filter((chart) => !chart.in_care && !chart.care_unknown);
     const { missing, state } = list.standing;
+    const lacked = Math.max(missing, list.named.length);
     return h(
       "div",
       {},
       card(
-        missing > 0 ? `${count(missing, "record")} missing` : "Nothing is known to be missing",
+        lacked > 0 ? `${count(lacked, "record")} missing` : "Nothing is known to be missing",
         state === "rebuilding" && h("p", { class: "warn" }, "The rebuild is not over, so more may come."),
         list.uncounted > 0 &&
           h(
@@ -132,6 +133,7 @@ export function missingScreen() {
           h("p", { class: "quiet" }, "Too little is back to tell. Look for these wristbands on the wards."),
           firstOf(unknown),
         ),
+      list.named.length > 0 && namedCard(list.named),
       list.phones.length > 0 && card("Phones to go and find", phonesTable(list.phones)),
       others.length > 0 &&
         card(
@@ -143,4 +145,16 @@ export function missingScreen() {
     );
   }
   return { before: h("h1", {}, "What is missing"), live, after: receiveCard() };
+}
+
+/** @param {Lacking["named"]} gaps */
+function namedCard(gaps) {
+  return card(
+    `Records that have not arrived: ${number(gaps.length)}`,
+    h("p", { class: "quiet" }, "Other records name these. Ask their authors what they wrote."),
+    table(
+      ["Chart", "Written by", "Id", ""],
+      gaps.map((gap) => [gap.key, gap.author, gap.id, gap.written_off ? "Written off" : ""]),
+    ),
+  );
 }

@@ -212,8 +212,8 @@ func (c *Cache) file(card *Card, e *event.Entry) {
 	}
 	card.count(e)
 	kept := *e
-	if _, returned := e.Former(); e.ID.Phone == 0 && !returned {
-		kept.After = event.ID{} // it is a hash that only servers use, and would not deflate
+	if e.Caller() != (event.Caller{}) { // it is hashes that only servers use, and would not deflate
+		kept.After, kept.Fields = event.ID{}, e.Fields.WithCaller(event.Caller{})
 	}
 	tray := c.trays[card.Entity]
 	c.trays[card.Entity] = kept.Append(tray)

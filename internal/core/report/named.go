@@ -1,0 +1,40 @@
+package report
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/model/event"
+)
+
+// mostNamedListed bounds the list of named gaps, since finding each one's chart may take a read of a page.
+const mostNamedListed = 1000
+
+// A NamedGap is a record that another names by id, and that is not here. Nothing else is known of it.
+type NamedGap struct {
+	ID     event.ID `json:"id"`
+	Author string   `json:"author"`
+	// Entity is the chart of the record that names it.
+	event.Entity
+	NamedBy    event.ID `json:"named_by"`
+	WrittenOff bool     `json:"written_off,omitempty"`
+}
+
+// namedGaps is in order of id.
+func (s *Snapshot) namedGaps() ([]NamedGap, error) {
+	wanted := ledger.Awaited{}
+	pages := map[event.Span]bool{}
+	ids := slices.SortedFunc(maps.Keys(s.awaited), event.ID.Compare)
+	for _, id := range ids[:min(len(ids), mostNamedListed)] {
+		wanted[id] = s.awaited[id]
+		pages[s.awaited[id]] = true
+	}
+	gaps := []NamedGap{}
+	err := s.Naming(slices.SortedFunc(maps.Keys(pages), event.CompareSpans), wanted, func(id event.ID, by *event.Entry) {
+		delete(wanted, id)
+		gaps = append(gaps, NamedGap{ID: id, Author: s.Author(id), Entity: by.Entities[0], NamedBy: by.ID, WrittenOff: s.unsentOff.Has(id)})
+	})
+	slices.SortFunc(gaps, func(a, b NamedGap) int { return a.ID.Compare(b.ID) })
+	return gaps, err
+}
