@@ -60,7 +60,7 @@ type Change struct {
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Reject names events held for review that the operator holds to be false. They are kept, and can still be accepted.
-	Reject []event.ID `cbor:"140,keyasint,omitempty"`
+	Reject []event.ID `cbor:"126,keyasint,omitempty"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.
 	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
 	// Trace lists void entries of which a retiring phone had only the index.
