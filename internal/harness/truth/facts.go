@@ -121,11 +121,10 @@ func nextDose(order Act, all []Act) (due []Turn, open bool) {
 		case a.Verb != Dose || a.What != order.What:
 		case a.Of != order.N: // the same drug in the last stay, for which a new course may wait
 			due = append(due, max(order.Done, a.Done.plusHours(order.EveryH)))
+		case order.Shape == Infusion: // it is running
+			due = nil
 		case a.Typed >= a.Done || a.Done == due[0]: // a dose that is withheld beforehand leaves those before it due
 			due = []Turn{a.Done.plusHours(order.EveryH)}
-			if order.Shape == Infusion {
-				return nil, true
-			}
 		}
 	}
 	if order.Shape == AsNeeded {
