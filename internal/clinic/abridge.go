@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -224,9 +225,14 @@ const (
 	rankCount
 )
 
+var whoAndWhere = []string{
+	record.KindAllergy, record.KindTriage, record.KindRegister, record.KindMove, record.KindDischarge,
+	record.KindMerge, record.KindSplit, record.KindCorrection, record.KindAcknowledge, record.KindFiling,
+}
+
 func rankOf(e *event.Entry) int {
 	switch kind := record.KindOf(e.Kind); {
-	case kind == record.KindAllergy || kind == record.KindTriage || slices.Contains(whereaboutsKinds, kind) && !slices.Contains(treatmentKinds, kind):
+	case slices.Contains(whoAndWhere, kind):
 		return rankWhoAndWhere
 	case slices.Contains(record.EssentialKinds, kind):
 		return rankEssential
@@ -263,7 +269,7 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 		}
 	}
 	markLatest(func(*record.Record) bool { return true })
-	markLatest(Site{}.suggestsLife)
+	markLatest(func(r *record.Record) bool { return stays.SuggestsLife(record.Site{}, r) })
 	for _, m := range measures {
 		markLatest(func(r *record.Record) bool { return m.mayBeIn(r) && m.in(r) != "" })
 	}

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -105,7 +105,7 @@ func TestADisputeErrsTowardsCareUntilSettled(t *testing.T) {
 	s.Write(2, "P", "discharge", `{}`)
 	s.Write(1, "P", "acknowledge", `{"alert":%q}`, patient(t, s, "P").Alerts[0].ID)
 	p := patient(t, s, "P")
-	equal(t, "triage", p.Triage, clinic.Triage{Category: "red", Time: s.Entries[0].Time, Disputed: true})
+	equal(t, "triage", p.Triage, stays.Triage{Category: "red", Time: s.Entries[0].Time, Disputed: true})
 	equal(t, "discharged", p.Discharged, "")
 	equal(t, "acknowledged", []bool{p.Alerts[0].Acknowledged, p.Alerts[1].Acknowledged}, []bool{true, false})
 }

@@ -1,7 +1,6 @@
 package clinic
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/clinic/record"
@@ -30,7 +29,6 @@ type Allowance struct {
 	spent    int
 	abridged map[event.Entity]*abridger // the chains that lost any entry
 	amended  amendedIDs                 // known only to a second reading
-	dosed    []event.Entity             // likewise: the chains whose doses a fold of a few kinds needs
 }
 
 // Within gives a site for one fold, which reads its chains within an allowance.
@@ -47,9 +45,6 @@ func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
 	chain := newAbridger(entity, a.need, a.spent)
 	chain.zone = a.zone
 	chain.amended = a.amended
-	if slices.Contains(a.dosed, entity) {
-		chain.need.Kinds = append(slices.Clone(a.need.Kinds), record.KindDose)
-	}
 	entries, err := a.read(entity, chain.thin)
 	weight := 0
 	for i := range entries {

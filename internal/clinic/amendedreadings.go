@@ -35,15 +35,11 @@ func (s Site) family(key string) (*family, error) {
 	if err != nil || len(a.abridged) == 0 {
 		return f, err
 	}
-	if a.need.Kinds != nil {
-		if !a.wantDosesOfTags(f) {
-			return f, nil
-		}
-	} else if named, lacksMoved := amendedIn(f.all); lacksMoved || named.readingsIn(f.all) > readingsKept/2 {
-		a.amended = named
-	} else {
+	named, lacksMoved := amendedIn(f.all)
+	if a.need.Kinds != nil || !lacksMoved && named.readingsIn(f.all) <= readingsKept/2 {
 		return f, nil
 	}
+	a.amended = named
 	a.spent = spent
 	for _, entity := range f.chains {
 		delete(a.abridged, entity)

@@ -9,7 +9,7 @@ import (
 
 // RelatedKinds groups the kinds whose records can raise an alert if one is written without another.
 var RelatedKinds = [][]string{
-	{record.KindTriage, record.KindMove, record.KindDischarge, record.KindRegister, record.KindMerge, record.KindSplit},
+	{record.KindTriage, record.KindMove, record.KindDischarge, record.KindRegister, record.KindMerge, record.KindSplit, record.KindFiling},
 	{record.KindAllergy, record.KindOrder, record.KindDose, record.KindAcknowledge},
 	record.CustodyKinds,
 }
@@ -20,12 +20,13 @@ var TyingKinds = []string{record.KindMerge, record.KindSplit, record.KindCorrect
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
 var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
-	record.KindTriage:    func(k record.Knowledge, p person) record.History { return k.Unreplaced(p.triages()) },
+	record.KindTriage:    func(k record.Knowledge, p person) record.History { return k.Unreplaced(p.stays.Triages()) },
 	record.KindMove:      places,
 	record.KindDischarge: places,
 	record.KindRegister: func(k record.Knowledge, p person) record.History {
 		return append(p.Of(record.KindRegister), places(k, p)...)
 	},
+	record.KindFiling:  places,
 	record.KindSplit:   divided,
 	record.KindOrder:   drugRecords,
 	record.KindAllergy: drugRecords,
@@ -35,10 +36,7 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 	},
 }
 
-func places(k record.Knowledge, p person) record.History {
-	w := p.passage()
-	return slices.Concat(w.rearrivals.arrivals(), k.Unreplaced(w.changes), w.doubtful)
-}
+func places(_ record.Knowledge, p person) record.History { return p.stays.Basis() }
 
 func drugRecords(_ record.Knowledge, p person) record.History {
 	return slices.Concat(p.Of(record.KindDose), p.drugList().OpenOrders(), p.Of(record.KindAllergy))
@@ -89,6 +87,9 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				basis.Charts = append(basis.Charts, p.family.chains...)
 			}
 			records = append(records, p.Of(record.KindMerge, record.KindSplit)...) // any write is doubted that had not seen those
+			if discharge := p.stays.LastDischarge(); discharge != nil {
+				records = append(records, discharge)
+			}
 		case record.TypeOf(entity) == record.UnitType && slices.Contains(record.CustodyKinds, kind):
 			custody, err := s.Blood().Basis(entity.Key, kind)
 			if err != nil {

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/model/event"
 )
 
 // Board gives the patients now in a ward, or in any ward if it is empty, most urgent first.
@@ -24,4 +27,26 @@ func Board(all []Summary, ward string) []Summary {
 func (sum Summary) OnBoard() bool { return sum.MergedInto == "" && sum.InCare() }
 
 // Urgency is higher for those who come first on a board.
-func (sum Summary) Urgency() int { return urgency(sum.Triage.Category) }
+func (sum Summary) Urgency() int { return stays.Urgency(sum.Triage.Category) }
+
+// Rows gives the summaries of those who are in care, among a key's patient and everyone whose chart must be read with
+// theirs. It also gives the chains that it read. After six weeks nine patients in ten have left, and their drugs are not folded.
+func (s Site) Rows(key string) (rows []Summary, read []event.Entity, err error) {
+	f, err := s.family(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, p := range f.people {
+		if p.stays.Last().Discharge != nil && !s.inCare(p) {
+			continue
+		}
+		sum, err := s.summarise(p.survivor, *p)
+		if err != nil {
+			return nil, nil, err
+		}
+		if sum.InCare() {
+			rows = append(rows, sum)
+		}
+	}
+	return rows, f.chains, nil
+}

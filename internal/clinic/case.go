@@ -3,19 +3,16 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
-
-// CaseKinds are the records that a Case rests on, apart from its Timeline.
-var CaseKinds = slices.Concat(whereaboutsKinds, []string{record.KindAllergy})
 
 // A Case is one patient, as a list of many patients needs them. It rests on no blood unit's chart.
 type Case struct {
 	// Summary has nothing about drugs, and its alerts have no texts.
 	Summary
-	Stays    []Stay
+	Stays    []*stays.Stay
 	Timeline []*record.Record
 }
 
@@ -27,26 +24,39 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 	}
 	for _, p := range f.people {
 		if len(p.History) > 0 {
-			cases = append(cases, s.caseOf(*p))
+			sum, _ := s.outline(*p)
+			cases = append(cases, Case{Summary: sum, Stays: p.stays.Stays, Timeline: p.History})
 		}
 	}
 	return cases, f.chains, nil
 }
 
-func (s Site) caseOf(p person) Case {
-	sum, in := s.stayOf(p)
-	k := p.passage().Knowledge
-	sum.Allergies = p.allergies()
-	sum.Triage = triage(in, k, p.triages())
-	sum.BloodGroup, sum.GroupWithheld = blood.PatientGroup(in, k, blood.Groupings(p.History))
-	if len(sum.Rivals) > 0 {
-		sum.withholdGroup()
-	}
-	unsorted(in, p, &sum)
-	return Case{Summary: sum, Stays: p.stays(), Timeline: p.History}
-}
-
 // Wears reports whether a wristband, in any spelling, is one of the patient's.
 func (c Case) Wears(key string) bool {
 	return slices.ContainsFunc(c.Keys, func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
+}
+
+// Find says who a key's patient is, and where. It leaves out what a Case does.
+func (s Site) Find(key string) (Summary, error) {
+	p, err := s.person(key)
+	if err != nil {
+		return Summary{}, err
+	}
+	sum, _ := s.outline(p)
+	return sum, nil
+}
+
+// AnyInCare reports whether a key's patient is in care, or anyone whose chart must be read with theirs, and gives the
+// chains that it read.
+func (s Site) AnyInCare(key string) (inCare bool, read []event.Entity, err error) {
+	f, err := s.family(key)
+	if err != nil {
+		return false, nil, err
+	}
+	return slices.ContainsFunc(f.people, s.inCare), f.chains, nil
+}
+
+func (s Site) inCare(p *person) bool {
+	sum, _ := s.outline(*p)
+	return sum.InCare()
 }

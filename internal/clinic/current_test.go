@@ -36,7 +36,7 @@ func TestCareThatWasDoneEarlierReplacesNothingLater(t *testing.T) {
 	s := clinictest.New()
 	s.Write(1, "P", "triage", `{"category":"red"}`)
 	s.Write(1, "P", "vitals", `{"systolic":70,"diastolic":40}`)
-	s.Write(1, "P", "discharge", `{"outcome":"transferred"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"transferred","at":%d}`, s.Now.UnixMilli())
 	s.Write(1, "G1", "blood_return", `{}`)
 	s.Write(2, "P", "triage", `{"category":"green","at":%d}`, ago(s, 4*time.Hour))
 	s.Write(2, "P", "vitals", `{"systolic":125,"diastolic":80,"temp":37,"at":%d}`, ago(s, 4*time.Hour))
@@ -214,7 +214,9 @@ func typeUp(r *rand.Rand, shift []care, paper []int) *clinictest.Story {
 	waiting := paper
 	for i, c := range shift {
 		s.Now = at(c)
-		if !slices.Contains(paper, i) {
+		if c.kind == "discharge" && !slices.Contains(paper, i) {
+			typeOne(c) // with no time it might have been forgotten, and paper that followed it would be to sort
+		} else if !slices.Contains(paper, i) {
 			s.Write(event.PhoneID(1+r.IntN(3)), c.keys, c.kind, `{%s}`, c.facts)
 		}
 		for len(waiting) > 0 && waiting[0] < i && r.IntN(2) == 0 {

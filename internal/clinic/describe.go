@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
@@ -14,6 +15,7 @@ import (
 // wordings puts each known kind in one line.
 var wordings = map[string]func(*record.Record) string{
 	record.KindRegister:    describeRegister,
+	record.KindFiling:      describeFiling,
 	record.KindSplit:       describeSplit,
 	record.KindVitals:      describeVitals,
 	record.KindOrder:       drugs.DescribeOrder,
@@ -22,12 +24,12 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindAllergy:     drugs.DescribeAllergy,
 	record.KindTransfusion: blood.Describe,
 	record.KindTriage: func(r *record.Record) string {
-		return words.Joined(" ", "Triage", category(r), words.Bracketed(r.Field("scheme")))
+		return words.Joined(" ", "Triage", stays.Category(r), words.Bracketed(r.Field("scheme")))
 	},
 	record.KindNote: func(r *record.Record) string { return cmp.Or(r.Field("text"), "Note") },
-	record.KindMove: func(r *record.Record) string { return words.Capital(whereabouts(r)) },
+	record.KindMove: func(r *record.Record) string { return words.Capital(stays.PlaceInWords(r)) },
 	record.KindDischarge: func(r *record.Record) string {
-		return words.Joined(" ", words.Capital(whereabouts(r)), words.Labelled("to", r.Field("to")))
+		return words.Joined(" ", words.Capital(stays.PlaceInWords(r)), words.Labelled("to", r.Field("to")))
 	},
 	record.KindBloodReceive:  blood.Describe,
 	record.KindBloodHandover: blood.Describe,
@@ -35,7 +37,6 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindBloodDiscard:  blood.Describe,
 	record.KindCorrection:    func(r *record.Record) string { return words.Joined(": ", "Correction", r.Field("reason")) },
 	record.KindAcknowledge:   describeAcknowledgement,
-	record.KindFiling:        func(*record.Record) string { return "Filed from To sort" },
 	record.KindMerge: func(r *record.Record) string {
 		from, into := r.Merged()
 		return words.Joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
@@ -60,7 +61,7 @@ func describe(r *record.Record) string {
 	if drugs.GivenAhead(r) {
 		doubts = append(doubts, "it is dated after it was written, so it counts from its writing")
 	}
-	return words.Joined(". ", describe(r), ticksInWords(r), unread(r), words.Labelled("Check:", words.Joined("; ", doubts...)), r.Field("note"))
+	return words.Joined(". ", describe(r), stays.TicksInWords(r), unread(r), words.Labelled("Check:", words.Joined("; ", doubts...)), r.Field("note"))
 }
 
 func describeRegister(r *record.Record) string {
@@ -138,4 +139,18 @@ func describeSplit(r *record.Record) string {
 // Lacks says in plain words what a chart may lack, allergies first.
 func (s Site) Lacks(timeline []*record.Record, d record.Doubt) string {
 	return record.Site(s).Lacks(timeline, d)
+}
+
+func describeFiling(r *record.Record) string {
+	records := "1 record"
+	if n := len(r.MovedRecords()); n != 1 {
+		records = strconv.Itoa(n) + " records"
+	}
+	switch r.Field("stay") {
+	case "":
+		return "Filed from To sort"
+	case stays.New:
+		return "Filed " + records + " as a new arrival"
+	}
+	return "Filed " + records + " in a stay that was already on this chart"
 }

@@ -10,7 +10,7 @@ import (
 
 // identity folds a patient's registrations. Its blood group is only the last that was given.
 func (p person) identity() (id Identity) {
-	w := p.passage()
+	w := p.stays
 	fields := id.fields()
 	givenBy := map[string]*record.Record{}
 	for _, r := range p.registrations() {
@@ -38,12 +38,12 @@ func withdraws(k record.Knowledge, r, gave *record.Record, value string) bool {
 // registrations gives the register events so that the last decides: this stay's after earlier ones', and then the
 // survivor's after a duplicate's, which only fill blanks.
 func (p person) registrations() record.History {
-	w := p.passage()
+	w := p.stays
 	band := record.KeyOf(p.survivor)
 	var ranks [4]record.History
-	for _, r := range w.ordered.Of(record.KindRegister) {
+	for _, r := range w.InCareOrder(p.Of(record.KindRegister)) {
 		rank := 0
-		if w.endOf(r) == nil {
+		if w.InLast(r) {
 			rank += 2
 		}
 		if r.Band() == band {
@@ -58,10 +58,10 @@ func complaintOf(r *record.Record) string { return r.Field("complaint") }
 
 // complaint is this stay's. Two merged charts' are both shown, the later first, until someone who has seen both gives one.
 func (p person) complaint() string {
-	w := p.passage()
+	w := p.stays
 	var standing record.History
 	met := map[string]bool{}
-	for _, r := range slices.Backward(p.ofThisStay(w.ordered.Of(record.KindRegister))) {
+	for _, r := range slices.Backward(w.Last().Landmarks.Of(record.KindRegister)) {
 		if met[r.Band()] || complaintOf(r) == "" && !r.Clears("complaint") {
 			continue
 		}

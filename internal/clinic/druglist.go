@@ -1,8 +1,6 @@
 package clinic
 
 import (
-	"cmp"
-
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
@@ -10,15 +8,9 @@ import (
 
 // drugList folds the patient's orders, doses and allergies.
 func (p person) drugList() *drugs.List {
-	w := p.passage()
-	last := p.ending(nil)
-	if last != nil && p.mayBeSeveral() {
-		last = nil
-	}
 	return drugs.Fold(drugs.Chart{
-		Site: p.family.site, History: p.History, Chains: p.family.chains, Knowledge: w.Knowledge, Describe: Describe,
-		StayEnd: func(r *record.Record) *record.Record { return cmp.Or(w.endOf(r), last) },
-		Unfiled: func(*record.Record) bool { return false },
+		Site: p.family.site, History: p.History, Chains: p.family.chains, Knowledge: p.stays.Knowledge, Describe: Describe,
+		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled,
 	}, p.family.drugTable)
 }
 
@@ -31,7 +23,7 @@ func (p *Patient) Doubt(d record.Doubt) {
 
 // weight gives the patient's latest weight in this stay, in kg, or zero.
 func (p person) weight() (kg float64) {
-	for _, sign := range signs(p.passage().InCareOrder(p.ofThisStay(p.Of(record.KindVitals)))) {
+	for _, sign := range signs(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))) {
 		if sign.Name == "weight" && !sign.Unlikely {
 			kg, _ = words.ParseNumber(sign.Value)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -13,11 +14,10 @@ import (
 // records that splits took away and with those that they brought.
 type person struct {
 	record.History
-	keys     []string       // as they were written, sorted
-	survivor string         // the key that stands for them all
-	implied  record.History // see impliedArrivals
+	keys     []string // as they were written, sorted
+	survivor string   // the key that stands for them all
 	family   *family
-	way      *passage
+	stays    *stays.Chart
 }
 
 // A family is the patients whose chains must be read together, since a merge or a split has named them together.
@@ -74,7 +74,7 @@ func (s Site) readFamily(key string) (*family, error) {
 	f.returnStops()
 	f.gather(read)
 	for _, p := range f.people {
-		p.implied = s.impliedArrivals(p)
+		p.stays = stays.File(p.History, record.NewKnowledge(p.History))
 	}
 	f.unsorted = f.doubts()
 	return f, nil
@@ -88,7 +88,7 @@ func (f *family) gather(read record.Chains) {
 	for _, entity := range f.chains {
 		p := f.wearer(entity.Key)
 		if p == nil {
-			p = &person{family: f, survivor: entity.Key, way: &passage{}}
+			p = &person{family: f, survivor: entity.Key}
 			f.byBand[f.links.Survivor(record.KeyOf(entity.Key))] = p
 			f.people = append(f.people, p)
 		}
@@ -157,13 +157,13 @@ func (f *family) firstSpellings() map[string]event.Entity {
 	return first
 }
 
-func (p person) knowledge() record.Knowledge { return record.NewKnowledge(p.History) }
+func (p person) knowledge() record.Knowledge { return p.stays.Knowledge }
 
 // onePatient is the default for a site's OnePatient. It takes nothing from the fold's allowance, whose chart would
 // otherwise be cut and counted by this reading and not by its own.
 func (s Site) onePatient(keys []string) (string, []event.Entity) {
 	if a := s.allowance(); a != nil {
-		s, _ = s.Within(a.read, Need{Kinds: CaseKinds})
+		s, _ = s.Within(a.read, Need{Kinds: AmendingKinds})
 	}
 	f, err := s.family(keys[0])
 	if err != nil {

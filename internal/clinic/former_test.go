@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
 )
@@ -18,7 +19,7 @@ var positionField = regexp.MustCompile(`"position":"[^"]*"`)
 
 // chartsOf gives all that is shown of some patients, but for positions.
 func chartsOf(t *testing.T, s *clinictest.Story, keys []string) (charts []string) {
-	site := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: clinic.Among(s.Wards())}
+	site := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
 	for _, key := range keys {
 		p, err := site.Patient(key)
 		if err != nil {

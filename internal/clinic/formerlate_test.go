@@ -166,7 +166,7 @@ func TestAThinnedChainKeepsAFirstRecordThatWasImportedAsNew(t *testing.T) {
 		s.Write(2, "P", record.KindNote, `{"text":"b"}`)
 	}
 	importAsNew(s, func(seq uint32) bool { return seq <= 200 })
-	for name, need := range map[string]clinic.Need{"a list": {Kinds: clinic.CaseKinds}, "a long chart": {Weight: 10_000}} {
+	for name, need := range map[string]clinic.Need{"a list": {}, "a long chart": {Weight: 10_000}} {
 		site, _ := clinic.Site{}.Within(s.Thin, need)
 		if p, err := site.Patient("P"); err != nil || p.Timeline[0].ID != first {
 			t.Errorf("%s begins with %v, %v", name, p.Timeline[0].ID, err)

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
@@ -218,9 +219,9 @@ func TestUndoingAMergeAsksWhoseTheLaterRecordsAre(t *testing.T) {
 
 func TestRegisteringAPatientWhoHadLeftAdmitsThem(t *testing.T) {
 	for body, want := range map[string][]any{
-		`{"admit":true}`:    {"", clinic.Place{Ward: "1"}},
-		`{"ward":"2"}`:      {"", clinic.Place{Ward: "2"}},
-		`{"name":"Bashir"}`: {"home", clinic.Place{Ward: "1", Bed: "4"}},
+		`{"admit":true}`:    {"", stays.Place{Ward: "1"}},
+		`{"ward":"2"}`:      {"", stays.Place{Ward: "2"}},
+		`{"name":"Bashir"}`: {"home", stays.Place{Ward: "1", Bed: "4"}},
 	} {
 		s := clinictest.New()
 		s.Write(1, "P", "register", `{"ward":"1","bed":"4"}`)
@@ -235,21 +236,21 @@ func TestAPatientMovedWhereNoPhoneIsKeepsTheirBoardAndBed(t *testing.T) {
 	s := clinictest.New()
 	staffed := func() clinic.Site {
 		site := site(s)
-		site.Staffed = func(ward string) bool { return clinic.SameWard(ward, "3") || clinic.SameWard(ward, "4") }
+		site.Staffed = func(ward string) bool { return stays.SameWard(ward, "3") || stays.SameWard(ward, "4") }
 		return site
 	}
 	s.Write(1, "P", "register", `{"ward":"3","bed":"7"}`)
 	for _, step := range []struct {
 		move        string
-		place, home clinic.Place
+		place, home stays.Place
 	}{
-		{`{"ward":"Ward ٣"}`, clinic.Place{Ward: "Ward ٣", Bed: "7"}, clinic.Place{}},
-		{`{"ward":"Wrad 4"}`, clinic.Place{Ward: "Wrad 4"}, clinic.Place{Ward: "Ward ٣", Bed: "7"}},
-		{`{"ward":"3"}`, clinic.Place{Ward: "3", Bed: "7"}, clinic.Place{}},
+		{`{"ward":"Ward ٣"}`, stays.Place{Ward: "Ward ٣", Bed: "7"}, stays.Place{}},
+		{`{"ward":"Wrad 4"}`, stays.Place{Ward: "Wrad 4"}, stays.Place{Ward: "Ward ٣", Bed: "7"}},
+		{`{"ward":"3"}`, stays.Place{Ward: "3", Bed: "7"}, stays.Place{}},
 	} {
 		s.Write(1, "P", "move", step.move)
 		sum, _ := staffed().Summary("P")
-		var home clinic.Place
+		var home stays.Place
 		if sum.Home != nil {
 			home = *sum.Home
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -61,13 +62,13 @@ func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }
 // Use takes a patient in care to be in use, and a unit that is in stock or has an open alert. So is every chart that
 // must be read with theirs. The alerts of a patient who has left do not count, or the list would grow for ever.
 func (j *judge) Use(entity event.Entity, history census.History) (census.Use, error) {
-	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
+	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: stays.Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
 	if j.zoneNamed != nil {
 		site.Zone = j.zoneNamed(history.Zone)
 	}
 	switch record.TypeOf(entity) {
 	case record.PatientType:
-		site, _ = site.Within(history.Read, Need{Kinds: useKinds})
+		site, _ = site.Within(history.Read, Need{})
 		return site.useOfPatient(entity.Key)
 	case record.UnitType:
 		site, _ = site.Within(history.Read, Need{})
@@ -76,9 +77,6 @@ func (j *judge) Use(entity event.Entity, history census.History) (census.Use, er
 	return census.Use{}, nil
 }
 
-// useKinds are the records that say whether a patient is in care, and which of their units are hazards.
-var useKinds = slices.Concat(whereaboutsKinds, record.CustodyKinds)
-
 func (s Site) useOfPatient(key string) (use census.Use, err error) {
 	f, err := s.family(key)
 	if err != nil || !slices.ContainsFunc(f.people, s.inCare) {
@@ -86,7 +84,7 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 	}
 	use.Charts = f.chains
 	for _, p := range f.people {
-		sum, in := s.stayOf(*p)
+		sum, in := s.outline(*p)
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
 		}

@@ -56,7 +56,7 @@ func TestAMergeDoesNotDischargeAWristbandThatWasNeverRegistered(t *testing.T) {
 		}
 		s.Write(2, "T P", "merge", `{"into":"P"}`)
 		p := patient(t, s, "P")
-		equal(t, "on the board", []any{p.InCare(), p.Place.Ward, p.Triage.Category, len(p.Due)}, []any{true, "w2", "red", 1})
+		equal(t, "on the board", []any{p.InCare(), p.InWard("w2"), p.Triage.Category, len(p.ToSort), p.Orders[1].Open()}, []any{true, true, "red", 1, true})
 		equal(t, "the last stay's order", p.Orders[0].Lapsed, true)
 		s.Write(2, "P", "discharge", `{"outcome":"home"}`)
 		equal(t, "in care once discharged", patient(t, s, "P").InCare(), false)
@@ -132,9 +132,9 @@ func TestAMergeDoesNotDischargeAWristbandThatHasOnlyOrders(t *testing.T) {
 	s.Write(2, "T", "drug_order", `{"drug":"cefazolin","every_h":8}`)
 	s.Write(2, "T P", "merge", `{"into":"P"}`)
 	p := patient(t, s, "P")
-	equal(t, "merged", []any{p.InCare(), len(p.Due), openKinds(p.Alerts)}, []any{true, 1, []string{"stay"}})
-	s.Write(2, "P", "triage", `{"category":"red"}`)
-	equal(t, "once triaged", openKinds(patient(t, s, "P").Alerts), nil)
+	equal(t, "merged", []any{p.InCare(), p.Orders[0].Open(), openKinds(p.Alerts)}, []any{true, true, []string{"stay"}})
+	s.Write(2, "P", "register", `{"admit":true}`)
+	equal(t, "once registered", openKinds(patient(t, s, "P").Alerts), nil)
 }
 
 func TestATagThatWasFollowedByARealArrivalOrADischargeAddsNoStay(t *testing.T) {
@@ -152,7 +152,7 @@ func TestATagThatWasFollowedByARealArrivalOrADischargeAddsNoStay(t *testing.T) {
 	s.Write(2, "T", "triage", `{"category":"red"}`)
 	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
-	equal(t, "in care after a discharge from paper", patient(t, s, "P").InCare(), false)
+	equal(t, "stays after a discharge from paper", len(patient(t, s, "P").Stays), 1)
 }
 
 func TestAnEarlierMergeDoesNotHideAReturnOnATag(t *testing.T) {

@@ -31,9 +31,11 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 	for i := range history {
 		keep[i] = first.Has(i, &history[i]) || keep[i]
 	}
-	switch {
-	case record.TypeOf(entity) != record.PatientType:
+	if record.TypeOf(entity) != record.PatientType {
 		return slices.Repeat([]bool{true}, len(history))
+	}
+	keepReturns(entity, history, keep)
+	switch {
 	case recent == 0:
 		return withoutFinishedDrugs(entity, history, keep)
 	case observations > recent:
@@ -41,6 +43,26 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		keepAfterTies(history, keep)
 	}
 	return keep
+}
+
+// keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs.
+func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
+	if !slices.ContainsFunc(history, func(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindDischarge }) {
+		return
+	}
+	p := alone(entity, history)
+	needed := map[event.ID]bool{}
+	for _, stay := range p.Stays {
+		needed[stay.ID] = true
+	}
+	for _, item := range p.ToSort {
+		for _, id := range item.Records {
+			needed[id] = true
+		}
+	}
+	for i := range history {
+		keep[i] = keep[i] || needed[history[i].ID]
+	}
 }
 
 // Lapses implements census.Care.
@@ -149,7 +171,7 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 			kept = append(kept, history[i])
 		}
 	}
-	if left := alone(entity, kept); !reflect.DeepEqual(openOrders(left), openOrders(whole)) || left.Awaited != whole.Awaited {
+	if left := alone(entity, kept); !reflect.DeepEqual(openOrders(left), openOrders(whole)) || !slices.Equal(left.Stays, whole.Stays) || !reflect.DeepEqual(left.ToSort, whole.ToSort) {
 		return keep
 	}
 	return thinned

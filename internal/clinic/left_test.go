@@ -40,7 +40,7 @@ func TestLeavingOutThoseWhoHaveLeftChangesNoBoard(t *testing.T) {
 		story := drawStays(rand.New(rand.NewPCG(seed, 0)))
 		site := clinic.Site{Read: story.Read, Kin: story.Kin()}
 		whole, errWhole := site.Family("P")
-		brief, _ := site.Within(story.Thin, clinic.Whereabouts)
+		brief, _ := site.Within(story.Thin, clinic.Need{})
 		inCare, chains, errInCare := brief.AnyInCare("P")
 		if errWhole != nil || errInCare != nil || len(whole) != len(chains) {
 			t.Fatalf("seed %d: %d and %d keys: %v, %v", seed, len(whole), len(chains), errWhole, errInCare)

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 )
 
 func TestMergingADischargedDuplicateLeavesAReturnedPatientInCare(t *testing.T) {
@@ -94,13 +95,13 @@ func TestRegisteringInADisputeEndsNoOrder(t *testing.T) {
 	equal(t, "care", careNow(patient(t, s, "P")), firstStaysCare)
 }
 
-func TestALaterMergeWithAnOpenChartDoesNotUndoAReturn(t *testing.T) {
+func TestAMergeWithAChartThatWasNeverClosedPutsAReturnInDispute(t *testing.T) {
 	s := admitted()
 	s.Write(1, "U", "register", `{"name":"Omar"}`)
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 	s.Write(1, "P", "move", `{"ward":"1"}`)
 	s.Write(1, "U P", "merge", `{"into":"P"}`)
-	equal(t, "care", careNow(patient(t, s, "P")), noCareYet)
+	equal(t, "alerts", alertKinds(patient(t, s, "P")), []string{"place"})
 }
 
 func TestAMoveThatEndedOrdersIsRaised(t *testing.T) {
@@ -110,24 +111,6 @@ func TestAMoveThatEndedOrdersIsRaised(t *testing.T) {
 		s.Write(1, "P", kind, `{"ward":"1","admit":true}`)
 		equal(t, kind, alertKinds(patient(t, s, "P")), want)
 	}
-}
-
-func TestAStayThatAMissingMoveMayHaveBegunIsNotKnownEarly(t *testing.T) {
-	for kind, known := range map[string]bool{"move": false, "register": true} {
-		s := admitted()
-		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
-		s.Now = s.Now.Add(day)
-		since := s.Now.UnixMilli()
-		s.Write(1, "P", kind, `{"ward":"1","admit":true}`)
-		p := patient(t, s, "P")
-		equal(t, kind, []bool{p.StayKnownSince(since), p.StayKnownSince(0)}, []bool{known, true})
-	}
-	s := admitted()
-	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
-	s.Write(1, "P", "triage", `{"category":"red"}`)
-	s.Now = s.Now.Add(day)
-	s.Write(1, "P", "register", `{"ward":"2"}`)
-	equal(t, "with care in between", patient(t, s, "P").StayKnownSince(s.Now.UnixMilli()), false)
 }
 
 func TestADeathAndALackOfAllergiesAreReadInOtherWords(t *testing.T) {
@@ -156,7 +139,7 @@ func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {
 	} {
 		s := admitted()
 		s.Write(0, "P", "discharge", `{"outcome":%q}`, outcome)
-		equal(t, outcome, patient(t, s, "P").Discharged == clinic.OutcomeDied, died)
+		equal(t, outcome, patient(t, s, "P").Discharged == stays.OutcomeDied, died)
 	}
 }
 
@@ -212,10 +195,10 @@ func TestAMergeSettlesNoDischargeThatCouldEndEitherStay(t *testing.T) {
 	s.Now = s.Now.Add(day)
 	s.Write(1, "P", "register", `{"admit":true}`)
 	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 2*time.Hour))
-	equal(t, "before the merge", alertKinds(patient(t, s, "P")), []string{"place"})
+	equal(t, "before the merge", alertKinds(patient(t, s, "P")), []string{"stay"})
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
 	p := patient(t, s, "P")
-	equal(t, "after it", []any{p.InCare(), openKinds(p.Alerts)}, []any{true, []string{"place"}})
+	equal(t, "after it", []any{p.InCare(), openKinds(p.Alerts)}, []any{true, []string{"stay"}})
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 	p = patient(t, s, "P")
 	equal(t, "once it is settled", []any{p.InCare(), len(p.Alerts)}, []any{false, 0})

@@ -6,11 +6,9 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
-
-// OutcomeKinds are the records that an Outcome rests on.
-var OutcomeKinds = append([]string{record.KindMove, record.KindTriage, record.KindDischarge, record.KindOrder, record.KindDose, record.KindAllergy, record.KindFiling}, AmendingKinds...)
 
 // An Outcome is what became of the patients, the orders and the blood on the charts that are folded together.
 type Outcome struct {
@@ -18,7 +16,7 @@ type Outcome struct {
 	// Patients has, under each key, only who the patient is, where they are, and whether they have left.
 	Patients map[string]Summary
 	// Stays has each patient's, under the key that they keep.
-	Stays map[string][]Stay
+	Stays map[string][]*stays.Stay
 	// InDoubt has, under the same key, the allergies that are on another's chart and may be theirs.
 	InDoubt map[string][]drugs.Allergy
 	Units   map[string]*blood.Unit
@@ -43,9 +41,9 @@ func (s Site) Outcome(entity event.Entity) (Outcome, error) {
 
 func (o *Outcome) addFamily(s Site, f *family) {
 	o.CountsFor = map[event.ID]event.ID{}
-	stays := map[*person]Summary{}
+	outlines := map[*person]Summary{}
 	for _, p := range f.people {
-		stays[p], _ = s.stayOf(*p)
+		outlines[p], _ = s.outline(*p)
 		for _, r := range p.History {
 			if r.Kind == record.KindOrder && r.Struck && r.Field("stop") == "" {
 				o.Orders = append(o.Orders, drugs.Order{Prescription: drugs.ReadOrder(r)})
@@ -56,12 +54,12 @@ func (o *Outcome) addFamily(s Site, f *family) {
 		maps.Copy(o.CountsFor, list.Filed())
 	}
 	o.Patients = map[string]Summary{}
-	o.Stays = map[string][]Stay{}
+	o.Stays = map[string][]*stays.Stay{}
 	o.InDoubt = map[string][]drugs.Allergy{}
 	for _, entity := range f.chains {
-		o.Patients[entity.Key] = stays[f.wearer(entity.Key)].under(entity.Key)
+		o.Patients[entity.Key] = outlines[f.wearer(entity.Key)].under(entity.Key)
 		if o.Patients[entity.Key].MergedInto == "" {
-			o.Stays[entity.Key] = f.wearer(entity.Key).stays()
+			o.Stays[entity.Key] = f.wearer(entity.Key).stays.Stays
 			o.InDoubt[entity.Key] = f.wearer(entity.Key).allergiesInDoubt()
 		}
 	}

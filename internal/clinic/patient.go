@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -20,10 +21,10 @@ type Patient struct {
 	Timeline     []*record.Record `json:"timeline,omitzero"`
 	// ReportItems is what the latest stay's registrations have ticked for the daily report.
 	ReportItems []string `json:"report_items,omitempty"`
+	// LastStay has the records of the latest stay. The signs, operations and transfusions are only that stay's.
+	LastStay *stays.Stay `json:"-"`
 	// Courses are the doses that were given, by drug.
 	Courses []drugs.Course `json:"-"`
-
-	movesMatterFrom int64
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -42,13 +43,13 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Orders:       list.Orders(),
 		Doses:        list.Doses(),
 		Courses:      list.Courses(),
-		Surgeries:    s.Describe(operations(who.History)),
-		Transfusions: s.Describe(who.Of(record.KindTransfusion)),
+		Surgeries:    s.Describe(slices.DeleteFunc(operations(who.History), func(r *record.Record) bool { return !who.stays.InLast(r) })),
+		Transfusions: s.Describe(who.stays.Last().Records.Of(record.KindTransfusion)),
+		LastStay:     who.stays.Last(),
 		Timeline:     who.History,
-		ReportItems:  who.reportItems(),
+		ReportItems:  stays.TickTexts(who.stays.Last().Ticked()),
 	}
-	p.movesMatterFrom = who.movesMatterFrom()
-	vitals := who.passage().InCareOrder(who.ofThisStay(who.Of(record.KindVitals)))
+	vitals := who.stays.InCareOrder(who.stays.Last().Records.Of(record.KindVitals))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]

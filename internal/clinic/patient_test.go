@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -47,7 +48,7 @@ func TestAStayFoldsIntoCurrentState(t *testing.T) {
 	p := patient(t, s, "P")
 	equal(t, "identity", p.Identity, clinic.Identity{Name: "Amina Yusuf", Alias: "Mango River", Age: "30", BloodGroup: "A-"})
 	equal(t, "triage", p.Triage.Category, "yellow")
-	equal(t, "place", p.Place, clinic.Place{Ward: "3", Bed: "9"})
+	equal(t, "place", p.Place, stays.Place{Ward: "3", Bed: "9"})
 	equal(t, "allergy", p.Allergies[0].Substance, "penicillin")
 	equal(t, "vitals", p.Vitals.Text, "Vitals: pulse 96, BP 110/70")
 	equal(t, "alerts", len(p.Alerts), 0)
@@ -62,9 +63,9 @@ func TestARegistrationKeepsTheBedUnlessItChangesTheWard(t *testing.T) {
 	s := clinictest.New()
 	s.Write(1, "P", "register", `{"ward":"3","bed":"4"}`)
 	s.Write(1, "P", "register", `{"ward":"Ward 3","name":"Amina"}`)
-	equal(t, "place in the same ward", patient(t, s, "P").Place, clinic.Place{Ward: "Ward 3", Bed: "4"})
+	equal(t, "place in the same ward", patient(t, s, "P").Place, stays.Place{Ward: "Ward 3", Bed: "4"})
 	s.Write(1, "P", "register", `{"ward":"5"}`)
-	equal(t, "place in another", patient(t, s, "P").Place, clinic.Place{Ward: "5"})
+	equal(t, "place in another", patient(t, s, "P").Place, stays.Place{Ward: "5"})
 }
 
 func TestMovesToOneWardAgreeHoweverItIsSpelt(t *testing.T) {

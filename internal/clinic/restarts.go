@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 )
 
@@ -25,10 +26,10 @@ func restartsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
 			in.Raise(record.AlertOrder, oneRestart, doubted, Describe).Remedy = remedy
 		}
 	}
-	raise(p.triages(), record.Remedies[record.AlertTriage], category)
+	raise(p.stays.Triages(), record.Remedies[record.AlertTriage], stays.Category)
 	raise(p.Of(record.KindRegister, record.KindMove, record.KindDischarge), record.Remedies[record.AlertPlace], placeOrOutcome)
-	raise(p.ofThisStay(p.Of(record.KindVitals)), record.Remedies[record.AlertOrder], signFacts()...)
-	raise(p.ofThisStay(p.Of(record.KindRegister)), "Record what is right under Details to settle it.", givenOrCleared("complaint"), givenOrCleared("alias"))
+	raise(p.stays.Last().Records.Of(record.KindVitals), record.Remedies[record.AlertOrder], signFacts()...)
+	raise(p.stays.Last().Records.Of(record.KindRegister), "Record what is right under Details to settle it.", givenOrCleared("complaint"), givenOrCleared("alias"))
 }
 
 // placeOrOutcome reads where a record leaves the patient as a fact.
@@ -36,5 +37,5 @@ func placeOrOutcome(r *record.Record) string {
 	if r.Kind == record.KindDischarge {
 		return record.KindDischarge + " " + r.Field("outcome")
 	}
-	return words.Joined(" ", wardName(r.Field("ward")), r.Field("bed"))
+	return words.Joined(" ", stays.WardKey(r.Field("ward")), r.Field("bed"))
 }

@@ -1,13 +1,13 @@
 package clinic
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
@@ -15,7 +15,7 @@ import (
 // A Rival is one of the people whom the registrations of one wristband describe, when they cannot all be one person.
 type Rival struct {
 	Identity
-	Place Place `json:"place"`
+	Place stays.Place `json:"place"`
 	// Records are the registrations, and the records whose authors knew of no other rival.
 	Records []event.ID `json:"records"`
 
@@ -112,8 +112,8 @@ func rivals(in *record.Inbox, k record.Knowledge, p person) (rivals []Rival) {
 // acknowledged afresh. So does an acknowledgement of the first by someone who had seen that.
 func sharedWristband(in *record.Inbox, p person, disputed record.History) {
 	headline := "Wristband " + disputed[0].Key(record.PatientType) + " may be on more than one person"
-	end := cmp.Or(p.passage().death, p.passage().changes.Last())
-	if end == nil || end.Kind != record.KindDischarge {
+	end := p.stays.Last().Discharge
+	if end == nil {
 		in.Raise(record.AlertIdentity, headline, disputed, particulars)
 		return
 	}
@@ -132,7 +132,7 @@ func sharedWristband(in *record.Inbox, p person, disputed record.History) {
 // mayBeSeveral reports whether such an alert is open. A discharge or a death may then be only one person's.
 func (p person) mayBeSeveral() bool {
 	in := record.Site(Site{}).NewInbox(event.Entity{}, p.History)
-	rivals(in, p.passage().Knowledge, p)
+	rivals(in, p.stays.Knowledge, p)
 	return slices.ContainsFunc(in.Alerts, func(a record.Alert) bool { return !a.Acknowledged })
 }
 
@@ -152,10 +152,10 @@ func (s Site) rivalsIn(k record.Knowledge, registrations record.History) (rivals
 		}
 		if i < 0 {
 			i = len(rivals)
-			rivals = append(rivals, Rival{Place: Place{Ward: record.Site(s).WardOf(r.ID)}})
+			rivals = append(rivals, Rival{Place: stays.Place{Ward: record.Site(s).WardOf(r.ID)}})
 		}
 		rivals[i].take(*claim)
-		rivals[i].Place = rivals[i].Place.then(PlaceOf(r))
+		rivals[i].Place = rivals[i].Place.Then(stays.PlaceOf(r))
 		rivals[i].registrations = append(rivals[i].registrations, r)
 	}
 	return rivals

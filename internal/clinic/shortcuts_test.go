@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -20,7 +21,7 @@ func eachDrawnChart(t *testing.T, visit func(what string, s *clinictest.Story, a
 	}
 	for _, seed := range seeds {
 		s, ward := clinictest.Draw(seed)
-		at := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: clinic.Among(s.Wards())}
+		at := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
 		for _, key := range ward.Keys {
 			p, err := at.Patient(key)
 			if err != nil {
@@ -46,11 +47,11 @@ func TestEveryShortcutFoldsAsTheFullChartDoes(t *testing.T) {
 		line := family[p.Key]
 		equal(t, what+": the board's line", []any{whoAndWhere(line), line.Triage, line.Due, line.Allergies}, []any{whoAndWhere(p.Summary), p.Triage, p.Due, p.Allergies})
 
-		brief, _ := at.Within(s.Thin, clinic.Whereabouts)
+		brief, _ := at.Within(s.Thin, clinic.Need{})
 		found, _ := brief.Find(p.Key)
 		equal(t, what+": whereabouts", whoAndWhere(found), whoAndWhere(p.Summary))
 
-		listed, _ := at.Within(s.Thin, clinic.Need{Kinds: clinic.CaseKinds})
+		listed, _ := at.Within(s.Thin, clinic.Need{})
 		cases, _, _ := listed.Cases(p.Key)
 		i := slices.IndexFunc(cases, func(c clinic.Case) bool { return c.Wears(p.Key) })
 		if i < 0 {
@@ -79,8 +80,8 @@ func TestEveryShortcutFoldsAsTheFullChartDoes(t *testing.T) {
 func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
 	dead, returned := 0, 0
 	eachDrawnChart(t, func(what string, _ *clinictest.Story, at clinic.Site, p *clinic.Patient) {
-		died := slices.ContainsFunc(p.Timeline, func(r *record.Record) bool { return !r.Struck && clinic.Died(r) })
-		equal(t, what+": dead", p.Discharged == clinic.OutcomeDied, died)
+		died := slices.ContainsFunc(p.Timeline, func(r *record.Record) bool { return !r.Struck && stays.Died(r) })
+		equal(t, what+": dead", p.Discharged == stays.OutcomeDied, died)
 		// The wristband may be on someone else too.
 		shared := slices.ContainsFunc(p.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertIdentity && !a.Acknowledged })
 		equal(t, what+": due after leaving", p.Discharged != "" && !shared && len(p.Due) > 0, false)

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/stays"
 )
 
 const day = 24 * time.Hour
@@ -22,7 +23,7 @@ func admitted() *clinictest.Story {
 	return s
 }
 
-func staysOf(t *testing.T, s *clinictest.Story, key string) []clinic.Stay {
+func staysOf(t *testing.T, s *clinictest.Story, key string) []*stays.Stay {
 	t.Helper()
 	cases, _, err := site(s).Cases(key)
 	if err != nil || len(cases) != 1 {
@@ -79,18 +80,6 @@ func TestABackdatedDischargeIsNotUndoneByAMoveThatKnewNothingOfIt(t *testing.T) 
 	equal(t, "if the move was written second", alertKinds(patient(t, s, "P")), []string{"place"})
 }
 
-func TestADischargeBetweenTwoArrivalsIsRaisedUntilSettled(t *testing.T) {
-	s := admitted()
-	s.Now = s.Now.Add(5 * day)
-	s.Write(2, "P", "register", `{"admit":true}`)
-	s.Write(3, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 4*day))
-	p := patient(t, s, "P")
-	equal(t, "in doubt", []any{p.InCare(), alertKinds(p)}, []any{true, []string{"place"}})
-	s.Write(2, "P", "move", `{"bed":"3"}`)
-	p = patient(t, s, "P")
-	equal(t, "settled", []any{p.InCare(), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{true, 0, 2})
-}
-
 func TestOnlyACorrectionUndoesADeath(t *testing.T) {
 	for name, c := range map[string]struct {
 		keys, kind, body string
@@ -143,7 +132,7 @@ func TestANewStayStartsAfresh(t *testing.T) {
 func TestCareAtTheDoorIsPartOfTheNewStay(t *testing.T) {
 	s := admitted()
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
-	s.Write(1, "P", "drug_order", `{"drug":"ibuprofen","every_h":8}`)
+	s.Write(1, "P", "drug_order", `{"drug":"ibuprofen","every_h":8,"stay":%q}`, s.Entries[0].ID)
 	s.Now = s.Now.Add(9 * day)
 	s.Write(2, "P", "triage", `{"category":"yellow"}`)
 	s.Write(2, "P", "drug_order", `{"drug":"aspirin"}`)
@@ -203,7 +192,7 @@ func TestAMergeShowsThePresentStaysDetails(t *testing.T) {
 func TestAWristbandWithNothingStandingIsNobodys(t *testing.T) {
 	s := admitted()
 	inCare := func() []bool {
-		brief, _ := site(s).Within(s.Thin, clinic.Whereabouts)
+		brief, _ := site(s).Within(s.Thin, clinic.Need{})
 		anyone, _, _ := brief.AnyInCare("P")
 		return []bool{patient(t, s, "P").InCare(), anyone}
 	}

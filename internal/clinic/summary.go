@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -13,14 +14,10 @@ import (
 type Summary struct {
 	Key string `json:"key"`
 	Identity
-	Triage    Triage          `json:"triage"`
-	Place     Place           `json:"place"`
+	Triage stays.Triage `json:"triage"`
+	stays.Whereabouts
 	Allergies []drugs.Allergy `json:"allergies"`
 	drugs.Brief
-	// Home is the ward and bed that stay the patient's while Place is one that no phone belongs to.
-	Home *Place `json:"home,omitempty"`
-	// Claimed are the wards that records put the patient in, while they disagree. Each one's board has the patient.
-	Claimed []string `json:"claimed,omitempty"`
 	// Rivals are the people who may share the wristband. The identity then names them all.
 	Rivals []Rival `json:"rivals,omitempty"`
 	// Unsorted are the records that may be another patient's.
@@ -29,8 +26,11 @@ type Summary struct {
 	GroupWithheld bool `json:"group_withheld,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
 	Discharged string `json:"discharged,omitempty"`
-	// Awaited says that the patient may have come back, and that nobody has looked into it.
-	Awaited bool `json:"-" cbor:"awaited,omitempty"`
+	// Stay names the latest of the Stays, which are in order of time.
+	Stay  event.ID        `json:"stay,omitzero"`
+	Stays []stays.Summary `json:"stays"`
+	// ToSort has the records that may be of either of two stays. The patient is on a board until they are filed.
+	ToSort []stays.ToSort `json:"to_sort,omitempty"`
 	// Withdrawn says that every record of care on the chart is struck, so that it stands for nobody.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// MergedInto is the key that stands for this patient, if it is not Key. Keys lists all of the patient's.
@@ -97,17 +97,9 @@ func (sum *Summary) withholdGroup() {
 	sum.BloodGroup = ""
 }
 
-// await keeps a patient who has left on the boards, and on that of a ward where they may be.
-func (sum *Summary) await(ward string) {
-	sum.Awaited = true
-	if ward != "" {
-		sum.Claimed = append(sum.Claimed, ward)
-	}
-}
-
 // InWard reports whether a ward's board has the patient, while they are in care.
 func (sum Summary) InWard(ward string) bool {
-	return slices.ContainsFunc(sum.Wards(), func(own string) bool { return SameWard(own, ward) })
+	return slices.ContainsFunc(sum.Wards(), func(own string) bool { return stays.SameWard(own, ward) })
 }
 
 // Wards are those whose boards have the patient, while they are in care.
@@ -126,15 +118,16 @@ func (sum Summary) Wards() []string {
 // discharge, which may be only one's, until somebody has looked. So does a patient who may be back.
 func (sum Summary) InCare() bool {
 	open := func(a record.Alert) bool { return a.Kind == record.AlertIdentity && !a.Acknowledged }
-	return sum.Records > 0 && !sum.Withdrawn && (sum.Discharged == "" || sum.Awaited || slices.ContainsFunc(sum.Alerts, open))
+	return sum.Records > 0 && !sum.Withdrawn && (sum.Discharged == "" || len(sum.ToSort) > 0 || slices.ContainsFunc(sum.Alerts, open))
 }
 
 func (s Site) summarise(key string, p person) (Summary, error) {
 	return s.summariseWith(key, p, p.drugList())
 }
 
-func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, error) {
-	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Brief: list.Brief(), Records: len(p.History)}
+// outline folds who a patient is, where they are, and how urgent. Every reader's answer begins with it.
+func (s Site) outline(p person) (Summary, *record.Inbox) {
+	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Records: len(p.History)}
 	for _, r := range p.History {
 		if r.Missing {
 			sum.Missing++
@@ -144,7 +137,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum.Identity = p.identity()
 	sum.Withdrawn = s.withdrawn(p)
 	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.survivor}, p.History)
-	k := p.passage().Knowledge
+	k := p.stays.Knowledge
 	sum.BloodGroup, sum.GroupWithheld = blood.PatientGroup(in, k, blood.Groupings(p.History))
 	sum.Rivals = rivals(in, k, p)
 	if len(sum.Rivals) > 0 {
@@ -152,29 +145,44 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 		sum.Identity = eitherOf(sum.Rivals)
 	}
 	unsorted(in, p, &sum)
+
+	sum.Stay = p.stays.Last().ID
+	sum.Stays = p.stays.Summaries()
+	sum.Discharged = p.stays.Last().Outcome
+	sum.Triage = p.stays.Triage(in)
+	sum.Whereabouts = p.stays.Whereabouts(in, len(sum.Rivals) > 0)
+	sum.ToSort = p.stays.ToSort(in, Describe)
+	p.stays.RaisePlans(in, Describe)
+	p.stays.RaiseSignsOfLife(in, &sum.Whereabouts, Describe)
+	sum.Alerts = in.Alerts
+	return sum, in
+}
+
+// summariseWith adds a patient's drugs and blood to their outline.
+func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, error) {
+	sum, in := s.outline(p)
+	sum.Brief = list.Brief()
 	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0
-	sum.Triage = triage(in, k, p.triages())
-	place(in, k, p, &sum)
-	afterDeath(in, p, &sum)
-	vitalsInDoubt(in, k, p.ofThisStay(p.Of(record.KindVitals)))
+	k := p.stays.Knowledge
+	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
 	detailsInDoubt(in, k, p)
 	restartsInDoubt(in, k, p)
-	if sum.Discharged == "" {
-		endedByMove(in, p.passage(), list.LapsedOrders())
-		betweenStays(in, p.passage(), list.LapsedOrders())
-		if sum.Triage.Category == "" {
-			lapsedTriage(in, p)
-		}
-		returnOnTag(in, p)
-		guessedReturn(in, p.passage())
-	} else if sum.Discharged != OutcomeDied {
-		treatedOnTag(in, p, &sum)
-		passedOverReturn(in, p, &sum)
-	}
 	lateArrivals(in, k, p.History)
 	list.Raise(in)
 	_, err := blood.Review(in, k, p.History, p.keys)
 	in.RaiseTooLarge()
 	sum.Alerts, sum.MoreAlerts = in.Worded()
 	return sum.under(key), err
+}
+
+// stayEnds gives a function for the discharge or the death that ended a record's stay. While a wristband may be on
+// several people, the last stay has ended for only one of them, and so for none of its records.
+func (p person) stayEnds() func(*record.Record) *record.Record {
+	several := p.stays.Last().Discharge != nil && p.mayBeSeveral()
+	return func(r *record.Record) *record.Record {
+		if several && p.stays.InLast(r) {
+			return nil
+		}
+		return p.stays.End(r)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 )
 
 // History is in the order of terms. That is not the order of writing where two servers led at once, or one's clock was
@@ -31,30 +30,14 @@ func signFacts() (facts []func(*record.Record) string) {
 
 // detailsInDoubt does the same for what registrations give, where no other alert would.
 func detailsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
-	registrations := p.ofThisStay(p.registrations())
+	registrations := slices.DeleteFunc(p.registrations(), func(r *record.Record) bool { return !p.stays.InLast(r) })
 	if registrations.InOneTerm() {
 		return
 	}
 	band := registrations.Last().Band()
 	registrations = slices.DeleteFunc(registrations, func(r *record.Record) bool { return r.Band() != band })
-	field := func(name string) func(*record.Record) string {
-		return func(r *record.Record) string { return r.Field(name) }
-	}
-	details := k.InDoubt(slices.Clone(registrations), givenOrCleared("complaint"), givenOrCleared("alias"))
-	var places record.History
-	if len(p.passage().changes) == 0 {
-		places = k.InDoubt(slices.Clone(registrations), func(r *record.Record) string { return wardName(r.Field("ward")) }, field("bed"))
-	}
-	doubted := slices.DeleteFunc(registrations, func(r *record.Record) bool { return !slices.Contains(details, r) && !slices.Contains(places, r) })
-	var remedy []string
-	if len(details) > 0 {
-		remedy = append(remedy, "what is right under Details")
-	}
-	if len(places) > 0 {
-		remedy = append(remedy, "a move to the right ward and bed")
-	}
-	if len(doubted) > 0 {
-		in.Raise(record.AlertOrder, twoServers, doubted, Describe).Remedy = "Record " + words.Joined(", and ", remedy...) + " to settle it."
+	if doubted := k.InDoubt(registrations, givenOrCleared("complaint"), givenOrCleared("alias")); len(doubted) > 0 {
+		in.Raise(record.AlertOrder, twoServers, doubted, Describe).Remedy = "Record what is right under Details to settle it."
 	}
 }
 

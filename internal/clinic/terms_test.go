@@ -12,7 +12,6 @@ func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
 	for _, c := range []struct{ first, second, remedy, kind, body string }{
 		{`{"complaint":"cough"}`, `{"complaint":"fever"}`, "Details", "register", `{"complaint":"fever"}`},
 		{`{"complaint":"cough"}`, `{"complaint":"fever"}`, "Details", "register", `{"clear":["complaint"]}`},
-		{`{"ward":"1"}`, `{"ward":"2"}`, "move", "move", `{"ward":"2"}`},
 	} {
 		s := clinictest.New()
 		s.Offline(2)

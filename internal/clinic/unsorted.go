@@ -115,7 +115,7 @@ func (d doubt) unsorted() record.History {
 		from, into := split.Merged()
 		return d.holder.family.wearer(from) != d.holder || d.holder.family.wearer(into) != d.other
 	})
-	k := d.holder.passage().Knowledge
+	k := d.holder.stays.Knowledge
 	return slices.DeleteFunc(d.records, func(r *record.Record) bool {
 		return r.Refiled != "" && r.Movable() || slices.ContainsFunc(splits, func(split *record.Record) bool { return r.Before(split) && k.Saw(split, r) })
 	})

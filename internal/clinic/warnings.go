@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -34,15 +35,11 @@ func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 	return append([]string{}, slices.DeleteFunc(warnings, func(text string) bool { return text == "" })...), nil
 }
 
-// ending gives the discharge or the death that had ended the patient's stay by the time of a draft, or nil.
+// ending gives the discharge or the death that had ended the patient's stay by the time of a draft, or nil. It is nil too
+// if the draft's author has already been asked about that, and has said which stay they mean.
 func (p person) ending(draft *record.Record) *record.Record {
-	end := p.passage().death
-	if end == nil {
-		if current := p.whereabouts(p.passage().Knowledge); len(current.Of(record.KindDischarge)) == len(current) {
-			end = current.Last()
-		}
-	}
-	if end == nil || draft != nil && draft.DoneEarlier() && draft.At() < end.At() {
+	end := p.stays.Last().Discharge
+	if end == nil || draft.DoneEarlier() && draft.At() < end.At() || draft.Field("stay") != "" && !stays.Died(end) {
 		return nil
 	}
 	return end
@@ -55,25 +52,25 @@ func (s Site) readmission(who person, draft *record.Record) string {
 	}
 	end := who.ending(draft)
 	switch {
-	case end == nil || Died(end) && !s.suggestsLife(draft):
+	case end == nil || stays.Died(end) && !stays.SuggestsLife(record.Site(s), draft):
 		return ""
-	case Died(end):
+	case stays.Died(end):
 		return s.ended(end) + " A move does not undo that. If it is wrong, correct it."
 	}
 	return s.ended(end) + " A move begins a new stay, without the last one's triage and orders. If they never left, correct the discharge."
 }
 
 func (s Site) ended(end *record.Record) string {
-	if Died(end) {
+	if stays.Died(end) {
 		return "This patient is recorded as having died, at " + record.Site(s).Date(end.At()) + "."
 	}
-	return "This patient was " + whereabouts(end) + " at " + record.Site(s).Date(end.At()) + "."
+	return "This patient was " + stays.PlaceInWords(end) + " at " + record.Site(s).Date(end.At()) + "."
 }
 
 // beforeArrival warns of a dose that is dated so long before the patient first came that its month or year may be a slip.
 func (s Site) beforeArrival(who person, draft *record.Record) string {
 	const margin = 7 * 24 * time.Hour
-	registrations := who.passage().ordered.Of(record.KindRegister)
+	registrations := who.stays.InCareOrder(who.Of(record.KindRegister))
 	if draft.Kind != record.KindDose || len(registrations) == 0 || draft.At() > registrations[0].At()-margin.Milliseconds() {
 		return ""
 	}

@@ -47,8 +47,14 @@ export function triageTag({ triage }) {
  * @param {Summary} patient
  * @param {string} boardsWard Empty on a board of all wards, where a bed alone could be in any.
  */
-export function bedOf({ place, home }, boardsWard) {
+export function bedOf({ place, home, claimed, claimed_beds = [] }, boardsWard) {
   const { ward, bed } = home ?? place;
+  if (claimed && new Set([ward, ...claimed]).size > 1) {
+    // The patient is on several boards, so no bed is shown without its ward.
+    const places = [place, ...claimed_beds].map((one) => `${wardName(one.ward)}${one.bed ? `, bed ${one.bed}` : ""}`);
+    const withoutBed = claimed.filter((name) => ![place, ...claimed_beds].some((one) => one.ward === name));
+    return [...new Set([...places, ...withoutBed.map(wardName)])].filter(Boolean).join(" or ");
+  }
   return dotted(!boardsWard && wardName(ward), bed && `Bed ${bed}`, home && `Now in ${wardName(place.ward)}`);
 }
 

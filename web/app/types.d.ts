@@ -89,6 +89,13 @@ export interface Summary {
   place: Place;
   /** The ward and bed that are kept while the patient is where no phone belongs. */
   home?: Place;
+  /** The wards that may have the patient while records disagree, and the beds that those give. */
+  claimed?: string[];
+  claimed_beds?: Place[];
+  /** Names the latest of the stays, which are in order of time. */
+  stay?: string;
+  stays: { id: string; arrived: number; left?: number; outcome?: string; unconfirmed?: boolean }[];
+  to_sort?: ToSort[];
   rivals?: Rival[];
   unsorted?: Unsorted[];
   group_withheld?: boolean;
@@ -104,6 +111,14 @@ export interface Summary {
   alerts: Alert[];
   records: number;
   missing: number;
+}
+
+/** Records that may be of the `earlier` stay or of the `later` one, which is "new" if it is yet to be begun. */
+export interface ToSort {
+  records: string[];
+  text: string;
+  earlier: string;
+  later: string;
 }
 
 /** A patient on the board, whose alerts are counted and left out. */

@@ -50,7 +50,7 @@ test("stays, deaths and lists", async (t) => {
 
   await t.test("a new stay has none of the last one's orders, and knows its last dose", async () => {
     await a.record("Discharge", { Home: true });
-    await a.record("Move", { Bed: "4" }, "A move begins a new stay");
+    await a.record("Move", { "New arrival": true, Bed: "4" });
     await eventually(async () => assert.equal(await a.button("Give").count(), 0));
     await a.record("Order", { Drug: "Morphine sulfate", IV: true, Scheduled: true, [amount]: "4 mg", [every]: "4" });
     await a.sees("Last given");

@@ -13,7 +13,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/daily"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func must[T any](value T, err error) T {
@@ -274,5 +273,7 @@ func TestAnUnregisteredPatientWhoReturnsIsListedOnce(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 	s.Write(1, "P", "move", `{"ward":"2"}`)
 	listed := whoIsCounted(t, reportOf(s, "2026-03-02").Uncounted)["Has records, and no registration"]
-	knownbug.Expect(t, "N552", listed == "P:5", "it lists %q", listed)
+	if listed != "P:5" {
+		t.Errorf("it lists %q", listed)
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -21,6 +23,7 @@ const (
 	unregistered  = "Has records, and no registration"
 	sharedBand    = "Two people may share this wristband"
 	disputed      = "Records disagree on whether or how they left"
+	unsorted      = "Care that is yet to be sorted into a stay"
 	oddOutcome    = "An outcome that no item counts"
 	oddTick       = "A tick that is not among the items"
 	oddTime       = "A time that was not understood"
@@ -76,11 +79,6 @@ func Digest(c clinic.Case, cut bool) Patient {
 			p.doubt(r, notArrived)
 		}
 	}
-	cared := slices.IndexFunc(c.Timeline, func(r *record.Record) bool { return !r.Struck && r.Kind != record.KindCorrection })
-	registered := slices.ContainsFunc(c.Timeline, func(r *record.Record) bool { return !r.Struck && r.Kind == record.KindRegister })
-	if cared >= 0 && !registered {
-		p.doubt(c.Timeline[cared], unregistered)
-	}
 	if cut {
 		p.facts = append(p.facts, fact{source: doubt, at: math.MinInt64, until: math.MaxInt64, text: chartTooLarge})
 	}
@@ -89,19 +87,20 @@ func Digest(c clinic.Case, cut bool) Patient {
 	return p
 }
 
-func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
+func (p *Patient) addStay(c clinic.Case, stay *stays.Stay) {
 	ticks := stay.Ticked()
 	returned := stay.Arrival != c.Stays[0].Arrival
-	if returned || slices.ContainsFunc(stay.Records, func(r *record.Record) bool { return r.Kind == record.KindRegister }) {
+	if returned || slices.ContainsFunc(stay.Landmarks, func(r *record.Record) bool { return r.Kind == record.KindRegister }) {
 		p.add(stay.Arrival, fact{source: Arrival, with: codesOf(ticks)})
 		if len(c.Rivals) > 0 {
 			p.doubt(stay.Arrival, sharedBand)
 		}
-	} else if stay.Arrival != nil && c.Stays[len(c.Stays)-1].Arrival != stay.Arrival {
-		p.doubt(stay.Arrival, unregistered) // a later stay's registration does not count this one
+	} else {
+		p.doubt(stay.Arrival, unregistered)
 	}
+	p.addDoubts(stay)
 	p.addTicks(ticks)
-	for _, r := range stay.Records {
+	for _, r := range stay.Landmarks {
 		p.checkDate(r)
 	}
 	left := p.addDischarge(c, stay.Discharge)
@@ -111,32 +110,42 @@ func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 	}
 }
 
+// addDoubts lists the records that leave a stay's bounds in doubt, and of those only the first of each day.
+func (p *Patient) addDoubts(stay *stays.Stay) {
+	listed := map[string]bool{}
+	for _, r := range stay.Doubtful {
+		day := record.InZone(r.At(), r.Zone).Format(time.DateOnly)
+		switch {
+		case r.Kind == record.KindDischarge:
+			p.doubt(r, disputed)
+		case !listed[day]:
+			listed[day] = true
+			p.doubt(r, unsorted)
+		}
+	}
+}
+
 // addDischarge gives when the patient left, which is never for one who is still on a board.
 func (p *Patient) addDischarge(c clinic.Case, r *record.Record) (left int64) {
 	if r == nil {
 		return math.MaxInt64
 	}
-	inDispute := func(a record.Alert) bool { return a.Kind == record.AlertPlace && slices.Contains(a.Events, r.ID) }
-	outcome := slices.Index(outcomes, Source(strings.ToLower(clinic.OutcomeOf(r))))
+	outcome := slices.Index(outcomes, Source(strings.ToLower(stays.OutcomeOf(r))))
 	switch {
-	case slices.ContainsFunc(c.Alerts, inDispute):
-		p.doubt(r, disputed)
-		if c.Discharged == "" && r == c.Stays[len(c.Stays)-1].Discharge {
-			return math.MaxInt64
-		}
+	case slices.ContainsFunc(c.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertPlace && slices.Contains(a.Events, r.ID) }):
 	case outcome < 0:
 		p.doubt(r, oddOutcome)
-		p.addTicks(clinic.TicksOf(r))
+		p.addTicks(stays.TicksOf(r))
 	default:
-		p.add(r, fact{source: outcomes[outcome], with: codesOf(clinic.TicksOf(r))})
-		p.addTicks(clinic.TicksOf(r))
+		p.add(r, fact{source: outcomes[outcome], with: codesOf(stays.TicksOf(r))})
+		p.addTicks(stays.TicksOf(r))
 	}
 	return r.At()
 }
 
-func (p *Patient) addTicks(ticks []clinic.Tick) {
+func (p *Patient) addTicks(ticks []stays.Tick) {
 	for _, t := range ticks {
-		p.add(t.Record, fact{source: tick, text: strings.Clone(t.Code()), with: codesOf(clinic.TicksOf(t.Record))})
+		p.add(t.Record, fact{source: tick, text: strings.Clone(t.Code()), with: codesOf(stays.TicksOf(t.Record))})
 	}
 }
 
@@ -177,7 +186,7 @@ func (p *Patient) doubt(r *record.Record, reason string) {
 	}
 }
 
-func codesOf(ticks []clinic.Tick) (codes []string) {
+func codesOf(ticks []stays.Tick) (codes []string) {
 	for _, t := range ticks {
 		codes = append(codes, strings.Clone(t.Code()))
 	}

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -30,7 +31,7 @@ func (p *Patient) addOperations(c clinic.Case) {
 		if operation == r {
 			operations = append(operations, r)
 		}
-		ticked[operation] = append(ticked[operation], codesOf(clinic.TicksOf(r))...)
+		ticked[operation] = append(ticked[operation], codesOf(stays.TicksOf(r))...)
 	}
 	for _, operation := range operations {
 		codes := slices.Compact(slices.Sorted(slices.Values(ticked[operation])))

@@ -196,16 +196,6 @@ func (l *List) OpenOrders() (open record.History) {
 	return open
 }
 
-// LapsedOrders gives the records of the orders that ended with their stay.
-func (l *List) LapsedOrders() (lapsed record.History) {
-	for _, o := range l.orders {
-		if o.Lapsed {
-			lapsed = append(lapsed, o.record)
-		}
-	}
-	return lapsed
-}
-
 // A Course is the doses of one drug that were given, in order of time.
 type Course struct {
 	Drug  string // as the last dose, or its order, names it

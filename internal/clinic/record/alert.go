@@ -32,6 +32,7 @@ const (
 	AlertAllergy   = "allergy"
 	AlertDuplicate = "duplicate"
 	AlertStay      = "stay"
+	AlertPlanned   = "planned"
 	AlertLost      = "lost"
 	AlertUnfiled   = "unfiled"
 )
@@ -60,6 +61,8 @@ var Remedies = map[string]string{
 	AlertHolder: "Record where the unit is to settle it.",
 	AlertOrder:  "Take the vitals again to settle it.",
 
+	AlertStay:     "Say which stay it belongs to, under To sort.",
+	AlertPlanned:  "Record it again when it happens, or correct it.",
 	AlertReceipt:  "Read its label, and receive it again to settle it.",
 	AlertIdentity: "Split the chart, or say that it is one person, to settle it.",
 }
@@ -158,7 +161,7 @@ func foremost(alerts []Alert, ofAKind int) []bool {
 
 // Attribution gives words such as "by phone 41 at 02:56 on 1 Mar".
 func (s Site) Attribution(r *Record) string {
-	when := "at " + s.clock(r.At())
+	when := "at " + s.Clock(r.At())
 	if who := cmp.Or(r.Field("by"), s.AuthorOf(r.ID)); who != "" {
 		return "by " + who + " " + when
 	}

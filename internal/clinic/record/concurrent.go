@@ -16,8 +16,6 @@ type Knowledge struct {
 	unmerged History
 	// BlindArrivals takes it that whoever registers an arrival was shown no chart.
 	BlindArrivals bool
-	// NarrowDischarges takes it that a discharge outdates nothing on a wristband that its author did not know of.
-	NarrowDischarges bool
 }
 
 // Saw reports whether the author of later held earlier, which comes before it in history.

@@ -62,13 +62,8 @@ func (k Knowledge) Outdates(later, earlier *Record) bool {
 		return false
 	case earlier.mayFollow(later):
 		return false
-	case k.NarrowDischarges && later.Kind == KindDischarge && earlier.Kind != KindDischarge && !k.IsAbout(later, earlier.Band()):
-		return false
 	case k.Saw(later, earlier) || k.Saw(earlier, later):
 		return true
-	}
-	if later.NotBefore != 0 && earlier.NotBefore != 0 { // both were held back, to within a moment of each other
-		apart = later.At() - earlier.At()
 	}
 	// The two were written unknown to each other. One that was written at the time stays until somebody has seen it.
 	return earlier.DoneEarlier() && apart > CloseCare.Milliseconds()
@@ -177,7 +172,12 @@ func (r *Record) DoneEarlier() bool {
 // CareTime is At, except that a time in the future, which must be a slip, outranks nothing.
 func (r *Record) CareTime() int64 {
 	if r.DoneEarlier() {
-		return max(r.At(), r.NotBefore)
+		return r.At()
 	}
 	return r.Written()
+}
+
+// ByTimeOfCare compares records by their clocks alone. No two are equal, so the order does not depend on their stamps.
+func ByTimeOfCare(a, b *Record) int {
+	return cmp.Or(cmp.Compare(a.CareTime(), b.CareTime()), cmp.Compare(a.ID.Phone, b.ID.Phone), cmp.Compare(a.ID.Boot, b.ID.Boot), cmp.Compare(a.ID.Counter, b.ID.Counter))
 }

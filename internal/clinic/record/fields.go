@@ -21,16 +21,16 @@ var fieldIndexes = sync.Pool{New: func() any { return &fieldIndex{} }}
 
 // Closely calls read, and meanwhile makes the record's fields quicker to get.
 func (r *Record) Closely(read func()) {
-	if r.Index != nil {
+	if r.index != nil {
 		read()
 		return
 	}
 	x, _ := fieldIndexes.Get().(*fieldIndex)
 	if x.fill(r.Body) {
-		r.Index = x
+		r.index = x
 	}
 	read()
-	r.Index = nil
+	r.index = nil
 	clear(x.names)
 	clear(x.values)
 	fieldIndexes.Put(x)

@@ -16,37 +16,17 @@ func (r *Record) Place() event.Position {
 func (r *Record) Returned() bool { return r.Place() != r.Position }
 
 // Openers finds the entries that may be a chart's first record, which says how the key is spelt, and which ward a
-// patient who was never placed is in. It also finds the leaders.
+// patient who was never placed is in.
 type Openers struct {
 	earliest event.Position
-	lead     leaders
 }
 
 // Has is asked of each of a chain's entries in turn.
 func (o *Openers) Has(i int, e *event.Entry) bool {
-	leading := o.lead.has(e)
 	former, returned := e.Former()
 	if returned && (o.earliest.Seq == 0 || former.Before(o.earliest)) {
 		o.earliest = former
 		return true
 	}
-	return i == 0 || leading
-}
-
-// leaders finds a chain's first few entries, as far as one that gives no time of care. They say when a tag was in use.
-type leaders struct {
-	found int
-	done  bool
-}
-
-// has is asked of each of a chain's entries in turn.
-func (l *leaders) has(e *event.Entry) bool {
-	const most = 8
-	if l.done || e.Body == nil {
-		return false
-	}
-	_, timed := NewRecord(e).StatedTime()
-	l.found++
-	l.done = !timed || l.found == most
-	return true
+	return i == 0
 }

@@ -14,11 +14,9 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 	entries, err := s.Read(entity)
 	h := make(History, len(entries))
 	records := make([]Record, len(entries))
-	var lead leaders
 	for i := range entries {
 		records[i] = RecordOf(&entries[i])
 		records[i].Zone = s.Zone
-		records[i].Leading = lead.has(&entries[i])
 		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
 		if r := &records[i]; s.Unheard != nil && r.ByOutsider() && !r.dated() {
 			r.unheard = s.Unheard(r.Place().Term)
@@ -29,9 +27,6 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		h[i] = &records[i]
 	}
 	h.noteListing()
-	if len(h) > 0 {
-		h[0].First = true
-	}
 	h.Strike()
 	if wrong := s.WrongClocks(entity, h); len(wrong) > 0 {
 		for _, r := range h {
@@ -105,4 +100,17 @@ func (h History) Values(value func(*Record) string) (values []string) {
 	}
 	slices.Reverse(values)
 	return values
+}
+
+// InHistoryOrder gives a copy of some records, in the order that history lists them.
+func (h History) InHistoryOrder() History {
+	return slices.SortedStableFunc(slices.Values(h), func(a, b *Record) int {
+		switch {
+		case a.Before(b):
+			return -1
+		case b.Before(a):
+			return 1
+		}
+		return 0
+	})
 }

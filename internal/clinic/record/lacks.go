@@ -52,9 +52,9 @@ func (s Site) caveat(d Doubt) string {
 	case d.Offline && (d.Gaps || d.Unheard != 0):
 		return s.caveat(Doubt{Offline: true, AsOf: d.AsOf}) + " Some earlier records may not have reached the server either."
 	case d.Offline:
-		return "No server: this chart is as of " + s.clock(d.AsOf) + ", and may lack anything written since."
+		return "No server: this chart is as of " + s.Clock(d.AsOf) + ", and may lack anything written since."
 	case d.Since != 0 && !d.Gaps:
-		here := "Not all records are back from the phones. Allergies, orders, blood and all since " + s.clock(d.Since) +
+		here := "Not all records are back from the phones. Allergies, orders, blood and all since " + s.Clock(d.Since) +
 			" are here. Earlier doses, vitals, notes, moves and operations may not be."
 		return words.Joined(" ", here, s.caveat(Doubt{Unheard: d.Unheard}))
 	case d.Rebuilding:
@@ -92,5 +92,5 @@ func (s Site) listMissing(missing History) string {
 	}
 	last := len(parts) - 1
 	list := words.Joined(" and ", words.Joined(", ", slices.Clone(parts[:last])...), parts[last])
-	return list + " are missing, the latest from " + s.clock(latest) + "."
+	return list + " are missing, the latest from " + s.Clock(latest) + "."
 }

@@ -47,19 +47,15 @@ type Record struct {
 	ahead      *event.Place   // where its chain lists it, if that is sooner than its entry says
 	Zone       *time.Location `json:"-"` // of the times in its line; nil is UTC
 	WrongClock bool           `json:"-"` // its author's clock was plainly wrong
-	First      bool           `json:"-"` // of its chain
-	Leading    bool           `json:"-"` // it is among its chain's first, which every fold reads
-	Implied    bool           `json:"-"` // it is a tag's record, standing in for a registration
 	copied     bool           // its phone's other boots may have been on another device
 	unheard    []event.Term   // those that an undated outside write's server had not heard of
 	boot       int            // the BootOrder of one that is not stamped
 	odd        oddFields      // once searched
-	Searched   bool           `json:"-"`
-	Index      *fieldIndex    `json:"-"` // while it is read Closely
-	Refiled    string         `json:"-"` // the patient that a split gave it to
-	keyed      string         // its band, once worked out
-	tied       [2]string      // the bands of a merge, once worked out
-	NotBefore  int64          `json:"-"` // the earliest that a backdated discharge takes effect
+	searched   bool
+	index      *fieldIndex // while it is read Closely
+	Refiled    string      `json:"-"` // the patient that a split gave it to
+	keyed      string      // its band, once worked out
+	tied       [2]string   // the bands of a merge, once worked out
 	atRead     bool
 	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
@@ -91,8 +87,8 @@ func (r *Record) Field(paths ...string) string {
 // Get gives the value at a path in the body.
 func (r *Record) Get(path string) gjson.Result {
 	var v gjson.Result
-	if r.Index != nil {
-		v = r.Index.get(path)
+	if r.index != nil {
+		v = r.index.get(path)
 	} else if r.mayHave(path) {
 		v = gjson.GetBytes(r.Body, path)
 	}

@@ -117,9 +117,9 @@ func mayHaveOddName(body []byte) bool {
 
 // oddField finds a field that is named in another case or with other separators, as "Blood Group" is for blood_group.
 func (r *Record) oddField(name string) gjson.Result {
-	if !r.Searched {
+	if !r.searched {
 		r.odd = oddFieldsOf(r.Body)
-		r.Searched = true
+		r.searched = true
 	}
 	if r.odd == nil {
 		return gjson.Result{}

@@ -6,7 +6,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// MovedRecords gives the records that a split names.
+// MovedRecords gives the records that a split or a filing lists.
 func (r *Record) MovedRecords() (ids []event.ID) {
 	for _, item := range r.Get("records").Array() {
 		if id, ok := RefOf(item); ok && id != (event.ID{}) {
@@ -98,7 +98,7 @@ func (r *Record) Subject() event.ID {
 
 // Movable is false of the records that only say something of other records.
 func (r *Record) Movable() bool {
-	return !slices.Contains([]string{KindMerge, KindSplit, KindCorrection, KindAcknowledge}, r.Kind) && r.Subject() == event.ID{}
+	return !slices.Contains([]string{KindMerge, KindSplit, KindCorrection, KindAcknowledge, KindFiling}, r.Kind) && r.Subject() == event.ID{}
 }
 
 // RefileTo has the record count for the patient with a key, whichever it was written on.

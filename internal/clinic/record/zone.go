@@ -24,8 +24,8 @@ func MomentsOf(face time.Time, zone *time.Location) (moments []int64) {
 	return slices.Compact(moments)
 }
 
-// clock gives a time at the site, such as "02:56 on 1 Mar". A sentence may be read days later, so it always has its day.
-func (s Site) clock(ms int64) string { return InZone(ms, s.Zone).Format("15:04 on 2 Jan") }
+// Clock gives a time at the site, such as "02:56 on 1 Mar". A sentence may be read days later, so it always has its day.
+func (s Site) Clock(ms int64) string { return InZone(ms, s.Zone).Format("15:04 on 2 Jan") }
 
 // Date gives a date and a time at the site.
 func (s Site) Date(ms int64) string { return InZone(ms, s.Zone).Format("2 Jan 2006 15:04") }

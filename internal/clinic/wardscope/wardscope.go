@@ -2,8 +2,8 @@
 package wardscope
 
 import (
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -16,11 +16,11 @@ func Keep(e *event.Entry, entity int, author, self roster.Member) bool {
 		return true // a split does not say which wards its patients are in
 	}
 	if kind == record.KindRegister || kind == record.KindMove {
-		if ward := clinic.PlaceOf(record.NewRecord(e)).Ward; ward != "" {
-			return clinic.SameWard(ward, self.Ward)
+		if ward := stays.PlaceOf(record.NewRecord(e)).Ward; ward != "" {
+			return stays.SameWard(ward, self.Ward)
 		}
 	}
 	// Counts start again in each term, so after a server's restart a patient may be kept by one more ward.
 	first := entity < len(e.Counts) && e.Counts[entity] == 1
-	return (first || kind == record.KindMerge) && clinic.SameWard(author.Ward, self.Ward)
+	return (first || kind == record.KindMerge) && stays.SameWard(author.Ward, self.Ward)
 }

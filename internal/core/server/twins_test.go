@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/service/cases"
@@ -39,7 +40,7 @@ func TestTwoDevicesWithOnePhonesKeyConflict(t *testing.T) {
 	triage := func(h handset, category string) {
 		must(h.Write(s.now, clinical("triage", `{"category":"`+category+`"}`, inpatient)))
 	}
-	shown := func() clinic.Triage {
+	shown := func() stays.Triage {
 		s.syncAll()
 		view := cases.ViewOf(s.server)
 		site, _ := view.Site(&clinic.Index{}).Within(view.Charts, clinic.Need{Weight: 1 << 20})

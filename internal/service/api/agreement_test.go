@@ -70,10 +70,10 @@ func (s *site) agreeWithChart(what, key string, board, records gjson.Result) {
 	}
 	row := board.Get(fmt.Sprintf(`#(key==%q)`, key))
 	shared := p.Get(`alerts.#(kind=="identity")`).Exists()
-	if present := p.Get("records").Int() > 0 && !p.Get("withdrawn").Bool() && (shared || !p.Get("discharged").Exists()); row.Exists() != present {
+	if present := p.Get("records").Int() > 0 && !p.Get("withdrawn").Bool() && (shared || p.Get("to_sort").Exists() || !p.Get("discharged").Exists()); row.Exists() != present {
 		s.t.Errorf("%s: the board has %s, and the chart %s", what, row, p)
 	}
-	for _, field := range []string{"name", "complaint", "blood_group", "triage", "place", "allergies", "due", `alerts.#(kind!="unit")#.id`} {
+	for _, field := range []string{"name", "complaint", "blood_group", "triage", "place", "stays", "to_sort", "allergies", "due", `alerts.#(kind!="unit")#.id`} {
 		if row.Exists() && row.Get(field).Raw != p.Get(field).Raw {
 			s.t.Errorf("%s: %s is %s on the board, and %s on the chart", what, field, row.Get(field), p.Get(field))
 		}

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 )
@@ -19,7 +20,7 @@ const alertsOfAKind = 10
 func (a *api) board(w http.ResponseWriter, r *http.Request) error {
 	ward := r.URL.Query().Get("ward")
 	return a.list(w, r, a.patients, "patients", func(patient *row) bool {
-		return ward == "" || slices.ContainsFunc(patient.wards, func(own string) bool { return clinic.SameWard(own, ward) })
+		return ward == "" || slices.ContainsFunc(patient.wards, func(own string) bool { return stays.SameWard(own, ward) })
 	})
 }
 
@@ -65,26 +66,14 @@ func (a *api) list(w http.ResponseWriter, r *http.Request, f *folds, name string
 	return nil
 }
 
-// foldFamily looks first at whether anyone is in care, which takes few of a chart's records.
-func foldFamily(site clinic.Site, read event.ChartReader, key string, listed bool) (rows []*row, chains []event.Entity, _ error) {
-	if !listed {
-		brief, allowance := site.Within(read, clinic.Whereabouts)
-		inCare, chains, err := brief.AnyInCare(key)
-		if err != nil || !inCare && !allowance.Cut() {
-			return nil, chains, err
-		}
-	}
+func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
 	site, _ = site.Within(read, clinic.Need{})
 	site.AlertsOfAKind = alertsOfAKind
-	family, err := site.Family(key)
+	inCare, chains, err := site.Rows(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, sum := range family {
-		chains = sum.Chains
-		if !sum.OnBoard() {
-			continue
-		}
+	for _, sum := range inCare {
 		patient, err := newRow(sum.Key, sum)
 		if err != nil {
 			return nil, nil, err
@@ -96,7 +85,7 @@ func foldFamily(site clinic.Site, read event.ChartReader, key string, listed boo
 	return rows, chains, nil
 }
 
-func foldDonation(site clinic.Site, read event.ChartReader, key string, _ bool) (rows []*row, chains []event.Entity, _ error) {
+func foldDonation(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
 	site, _ = site.Within(read, clinic.Need{})
 	units, err := site.Blood().Donation(key)
 	if err != nil {

@@ -289,7 +289,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		doubt.Unheard = -1
 	}
 	c.Early = nil
-	if early := read.early(c.Entity); early != nil && c.inUse() && c.stayKnownSince(early.Since) {
+	if early := read.early(c.Entity); early != nil && c.inUse() {
 		c.Early = early
 		doubt = c.narrow(doubt)
 	}

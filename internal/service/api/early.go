@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
@@ -40,12 +39,7 @@ func (read reading) early(of event.Entity) (early *server.Early) {
 
 // inUse reports whether the chart is that of a patient in care or a unit in stock, going by the records that are here.
 func (c *chart) inUse() bool {
-	return c.Records > 0 && (c.Patient != nil && c.Patient.Discharged == "" || c.Unit != nil && c.Unit.InStock())
-}
-
-// stayKnownSince is false if moves from before a time could change what is current on a patient's chart.
-func (c *chart) stayKnownSince(since time.Time) bool {
-	return c.Patient == nil || since.IsZero() || c.Patient.StayKnownSince(since.UnixMilli())
+	return c.Records > 0 && (c.Patient != nil && c.Patient.InCare() || c.Unit != nil && c.Unit.InStock())
 }
 
 // narrow limits an early chart, and the doubt about it, to what it rests on.
@@ -62,7 +56,7 @@ func (c *chart) narrow(doubt record.Doubt) record.Doubt {
 
 // hurry has the server fetch first what a chart lacks. Its essentials come first, since they say whether it is in use.
 func (a *api) hurry(ctx context.Context, c *chart, read reading) error {
-	whole := c.Records > 0 && (!c.inUse() || !c.stayKnownSince(time.Now()))
+	whole := c.Records > 0 && !c.inUse()
 	return a.peek(ctx, func(s *server.Server) {
 		for entity, part := range read {
 			switch {

@@ -57,8 +57,7 @@ func (r *row) json(buffer []byte) []byte {
 }
 
 // A rowMaker gives the rows of a key and of the keys that must be read with it, and names all those keys' chains.
-// It is told whether the key had a row before.
-type rowMaker func(site clinic.Site, read event.ChartReader, key string, listed bool) (rows []*row, chains []event.Entity, err error)
+type rowMaker func(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, err error)
 
 // folds keeps the rows of one list, and folds an entity again only when a chain that it read has changed.
 // It keeps nothing of an entity that has no row, since only a change to its own chains can give it one.
@@ -70,7 +69,7 @@ type folds struct {
 	basis    foldBasis
 	doubt    record.Doubt // that the rows were folded with
 	versions server.Versions
-	due      map[string]bool // the keys that have changed and are yet to be folded, and whether each had a row
+	due      map[string]bool // the keys that have changed and are yet to be folded
 	queue    []string        // those, and perhaps others, in the order that the ledger met them, so that neighbours share files
 	byKey    map[string]*folded
 	rows     []*row          // most urgent first, and then by key; nil after a change. Callers share it.
@@ -218,8 +217,8 @@ func (f *folds) noteDoubt(doubt record.Doubt) {
 }
 
 func (f *folds) makeDue(key string) {
-	if _, due := f.due[key]; !due {
-		f.due[key] = f.byKey[key] != nil
+	if !f.due[key] {
+		f.due[key] = true
 		f.queue = append(f.queue, key)
 	}
 }
@@ -232,7 +231,7 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 	var keeping sync.Mutex
 	err := wake.Each(ctx, f.queue, foldsAtOnce(), func(ctx context.Context, key string) error {
 		keeping.Lock()
-		listed, due := f.due[key] // or it was folded with a key that it is merged with
+		due := f.due[key] // or it was folded with a key that it is merged with
 		keeping.Unlock()
 		if !due || ctx.Err() != nil {
 			return ctx.Err()
@@ -242,7 +241,7 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 			kinships = append(kinships, kinshipOf(entity))
 			return read(entity, thin)
 		}
-		rows, chains, err := f.fold(site, noting, key, listed)
+		rows, chains, err := f.fold(site, noting, key)
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ func TestAListThatIsGivenUpStopsFoldingAndGoesOnFromThere(t *testing.T) {
 	const keys, before = 200, 20
 	ctx, giveUp := context.WithCancel(t.Context())
 	var folds atomic.Int64
-	f := newFolds(record.PatientType, func(_ clinic.Site, _ event.ChartReader, key string, _ bool) ([]*row, []event.Entity, error) {
+	f := newFolds(record.PatientType, func(_ clinic.Site, _ event.ChartReader, key string) ([]*row, []event.Entity, error) {
 		if folds.Add(1) == before {
 			giveUp()
 		}

@@ -28,9 +28,9 @@ func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
 		s.phones[0].SetAwake(true)
 		s.await(v1+"status", fields{"state": "whole"})
 	})
-	s.api.patients.fold = func(site clinic.Site, read event.ChartReader, key string, listed bool) ([]*row, []event.Entity, error) {
+	s.api.patients.fold = func(site clinic.Site, read event.ChartReader, key string) ([]*row, []event.Entity, error) {
 		defer allergyComes()
-		return foldFamily(site, read, key, listed)
+		return foldFamily(site, read, key)
 	}
 	board := request{path: v1 + "board?partial"}
 	first := s.expect(board, 200, fields{"patients.0.allergies.#": "0", "patients.0.standing.missing": "1"})

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
@@ -58,13 +60,23 @@ func agreeWithNoServer(t *testing.T, seed uint64) {
 			t.Errorf("seed %d: %s: got %+v, and the chart has %+v", seed, what, got, want)
 		}
 	}
+	twinOf := map[string]string{"new": "new"} // the names that the app gives stays, in the other history
 	aWhile := func() time.Duration { return pick(r, 0, 0, time.Hour, 26*time.Hour, 40*24*time.Hour) }
 	for range 5 {
 		for range 6 {
 			time.Sleep(time.Second)
 			stamped.Now = time.Now()
 			ward.Step(stamped.Now, a.writeDrawn)
-			twin.Step(stamped.Now, func(keys, kind, body string) event.ID { return stamped.Write(1, keys, kind, "%s", body) })
+			twin.Step(stamped.Now, func(keys, kind, body string) event.ID {
+				outbox := a.outbox()
+				written := outbox[len(outbox)-1].Event
+				if stay := gjson.GetBytes(written.Body, "stay"); stay.Exists() {
+					body = string(withStay([]byte(body), twinOf[stay.Str]))
+				}
+				id := stamped.Write(1, keys, kind, "%s", body)
+				twinOf[written.ID.String()] = id.String()
+				return id
+			})
 		}
 		var before []Chart
 		for _, key := range ward.Keys {

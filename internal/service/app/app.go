@@ -14,6 +14,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
@@ -216,7 +217,7 @@ func (a *App) site() clinic.Site {
 			return asWritten(a.files().History(entity), bootOrder), nil
 		},
 		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
-		Staffed:     clinic.Among(a.wards()),
+		Staffed:     stays.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
 		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },

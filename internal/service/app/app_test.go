@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
@@ -106,7 +107,7 @@ func TestTheBoardFollowsWrites(t *testing.T) {
 }
 
 func TestAWardHasItsPatientsHoweverItIsSpelt(t *testing.T) {
-	if s := (clinic.Summary{Records: 1, Place: clinic.Place{Ward: "Ward 3"}}); !concerns(s, "3") || concerns(s, "4") {
+	if s := (clinic.Summary{Records: 1, Whereabouts: stays.Whereabouts{Place: stays.Place{Ward: "Ward 3"}}}); !concerns(s, "3") || concerns(s, "4") {
 		t.Error(`a patient in "Ward 3" must be on the board of ward 3, and no other`)
 	}
 }

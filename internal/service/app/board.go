@@ -94,7 +94,7 @@ const (
 // few lines rest on observations, which are most of what is written.
 func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 	l := b.Lines[entity]
-	if !routine || l.Patient == nil {
+	if !routine || l.Patient == nil || l.Patient.Discharged != "" || len(l.Patient.ToSort) > 0 {
 		b.stale[entity] = true
 		return
 	}
@@ -115,9 +115,9 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 }
 
 // restsOnObservations reports whether one more of them could raise an alert on a patient's line, or settle one. It may
-// be another wristband's, or follow a death.
+// be another wristband's.
 func (l line) restsOnObservations() bool {
-	return l.Patient.Missing > 0 || len(l.Patient.Chains) > 1 || l.Patient.Discharged != "" ||
+	return l.Patient.Missing > 0 || len(l.Patient.Chains) > 1 ||
 		slices.ContainsFunc(l.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertOrder })
 }
 

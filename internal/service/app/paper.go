@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -51,20 +52,26 @@ func (a *App) paper(key string) Paper {
 		}
 		return lines
 	}
-	if stay, found := latestStay(site, key); found {
-		paper.Arrived = stay.Arrival.At()
-		if stay.Discharge != nil && patient.Discharged != "" {
-			paper.Discharge = &dated(stay.Discharge)[0]
-			paper.Orders = append(paper.Orders, a.openAtDischarge(*patient, stay.Discharge.ID)...)
-		}
+	paper.Arrived = patient.LastStay.Arrived
+	if discharge := patient.LastStay.Discharge; discharge != nil {
+		paper.Discharge = &dated(discharge)[0]
+		paper.Orders = append(paper.Orders, a.openAtDischarge(*patient, discharge.ID)...)
 	}
 	paper.Operations = dated(inOrderOfCare(patient.Surgeries)...)
 	paper.Blood = dated(inOrderOfCare(patient.Transfusions)...)
-	notes := inOrderOfCare(standing(patient.Timeline, record.KindNote))
+	notes := inOrderOfCare(patient.LastStay.Records.Of(record.KindNote))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = dated(notes[paper.EarlierNotes:]...)
 	paper.Courses = []Course{}
+	inStay := map[*record.Record]bool{}
+	for _, r := range patient.LastStay.Records.Of(record.KindDose) {
+		inStay[r] = true
+	}
 	for _, given := range patient.Courses {
+		given.Doses = slices.DeleteFunc(slices.Clone(given.Doses), func(r *record.Record) bool { return !inStay[r] })
+		if len(given.Doses) == 0 {
+			continue
+		}
 		last := given.Doses[len(given.Doses)-1]
 		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
 		if drugs.DrugOf(last) == "" && given.Drug != "" {
@@ -83,22 +90,7 @@ func (a *App) paper(key string) Paper {
 // openAtDischarge gives the orders that ended with a stay, which whoever takes over the patient's care must know of.
 func (a *App) openAtDischarge(p clinic.Patient, discharge event.ID) []drugs.Order {
 	p.Doubt(a.doubtOfDoses(p.Chains))
-	return slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.LapsedAt(discharge) || p.Discharged == clinic.OutcomeDied })
-}
-
-func latestStay(site clinic.Site, key string) (clinic.Stay, bool) {
-	cases, _, _ := site.Cases(key) // reading the chart cache cannot fail
-	for _, c := range cases {
-		if c.Wears(key) && len(c.Stays) > 0 {
-			return c.Stays[len(c.Stays)-1], true
-		}
-	}
-	return clinic.Stay{}, false
-}
-
-// standing gives the records of a kind that are here and have not been struck.
-func standing(timeline []*record.Record, kind string) []*record.Record {
-	return slices.DeleteFunc(slices.Clone(timeline), func(r *record.Record) bool { return r.Kind != kind || r.Struck || r.Missing })
+	return slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.LapsedAt(discharge) || p.Discharged == stays.OutcomeDied })
 }
 
 func inOrderOfCare(records []*record.Record) []*record.Record {

@@ -25,7 +25,7 @@ type Photo struct {
 // photos gives those of a timeline that stand, newest first.
 func photos(timeline []*record.Record) []Photo {
 	all := []Photo{}
-	for _, r := range slices.Backward(inOrderOfCare(standing(timeline, kindPhoto))) {
+	for _, r := range slices.Backward(inOrderOfCare(record.History(timeline).Of(kindPhoto))) {
 		if key := r.Field("picture"); key != "" && len(key) <= event.MaxName {
 			all = append(all, Photo{Picture: key, Text: r.Field("text"), At: r.At()})
 		}

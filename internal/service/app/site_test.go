@@ -13,6 +13,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/codec"
@@ -223,7 +224,7 @@ func (s *testSite) truth() clinic.Site {
 			index.Add(entity)
 		}
 	})
-	return clinic.Site{Author: author, Kin: index.Kin, Staffed: clinic.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
+	return clinic.Site{Author: author, Kin: index.Kin, Staffed: stays.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
 		s.do(func(srv *server.Server) { entries, err = srv.Charts()(entity, nil) })
 		return entries, err
 	}}

@@ -1,6 +1,8 @@
 package app
 
-import "lifeboat/internal/clinic"
+import (
+	"lifeboat/internal/clinic/stays"
+)
 
 // A WardCheck says whether any phone belongs to a ward that was typed, and which wards have one.
 type WardCheck struct {
@@ -10,5 +12,5 @@ type WardCheck struct {
 
 func (a *App) checkWard(ward string) WardCheck {
 	wards := append([]string{}, a.wards()...)
-	return WardCheck{Staffed: clinic.Among(wards)(ward), Wards: wards}
+	return WardCheck{Staffed: stays.Among(wards)(ward), Wards: wards}
 }

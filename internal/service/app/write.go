@@ -28,14 +28,16 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if written.Entities != nil {
-		a.saving.abandon() // it began without knowing that these charts are needed
-		a.files().FileWrite(written, now())
-		a.saving.written = append(a.saving.written, written.Entities...)
+	for _, e := range written {
+		if e.Entities != nil {
+			a.saving.abandon() // it began without knowing that these charts are needed
+			a.files().FileWrite(e, now())
+			a.saving.written = append(a.saving.written, e.Entities...)
+		}
 	}
 	a.pace.synced = time.Time{} // at once, but behind the answer
 	a.version++
-	return written.ID, nil
+	return written[len(written)-1].ID, nil
 }
 
 // basis is what the author of a write could have read of its charts.
@@ -62,23 +64,33 @@ func (a *App) basis(w event.Write) event.Basis {
 	return basis
 }
 
-// submit gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.
-func (a *App) submit(w event.Write) (*phonehost.Host, event.Event, error) {
+// submit gives the events that a write became: the arrival that it begins, if any, and then its own.
+func (a *App) submit(w event.Write) (*phonehost.Host, []event.Event, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.host == nil {
-		return nil, event.Event{}, errNotJoined
+		return nil, nil, errNotJoined
 	}
+	written, err := a.nameStay(&w)
+	if err != nil {
+		return nil, nil, err
+	}
+	own, err := a.submitOne(w)
+	return a.host, append(written, own), err
+}
+
+// submitOne gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.
+func (a *App) submitOne(w event.Write) (event.Event, error) {
 	w.Basis = a.basis(w)
 	id, err := a.host.Write(w)
 	if err != nil {
-		return nil, event.Event{}, err
+		return event.Event{}, err
 	}
 	a.last = phone.Notice{ID: id}
 	for _, pending := range slices.Backward(a.outbox()) {
 		if pending.Event.ID == id {
-			return a.host, pending.Event, nil
+			return pending.Event, nil
 		}
 	}
-	return a.host, event.Event{ID: id}, nil
+	return event.Event{ID: id}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/zones"
@@ -74,7 +75,7 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 		Sought:     func(chain event.Entity) event.Spans { return site.Sought(chain, clinic.Care{}.Kinship(chain)) },
 		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
-		Kin:        kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
+		Kin:        kin, Staffed: stays.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
 		Drugs: site.Drugs(),
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/service/cases"
 )
 
@@ -120,7 +121,7 @@ func (d drawn) checkFHIR() {
 		return ids
 	}
 	for key, p := range d.charts {
-		d.same(key+" is deceased", len(ids("Patient", "identifier.0.value", key, "deceasedBoolean", "true")) == 1, p.Discharged == clinic.OutcomeDied)
+		d.same(key+" is deceased", len(ids("Patient", "identifier.0.value", key, "deceasedBoolean", "true")) == 1, p.Discharged == stays.OutcomeDied)
 		d.same(key+" has a stay in progress", len(ids("Encounter", "subject.display", key, "status", "in-progress")) == 1, p.Discharged == "" && !p.Withdrawn)
 		var open []string
 		for _, o := range p.Orders {
@@ -166,7 +167,7 @@ func (d drawn) checkReport() {
 		beds[counted.Key]++
 	}
 	for key, p := range d.charts {
-		d.same(key+" is counted as dead once", []bool{deaths[key] == 1, deaths[key] > 1}, []bool{p.Discharged == clinic.OutcomeDied, false})
+		d.same(key+" is counted as dead once", []bool{deaths[key] == 1, deaths[key] > 1}, []bool{p.Discharged == stays.OutcomeDied, false})
 		d.same(key+" is in too many beds", beds[key] > 1 || beds[key] == 1 && !p.InCare(), false)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"io"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -26,7 +25,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 		return err
 	}
 	entities := entityMapper{now: time.Now().UnixMilli(), written: map[event.Entity]bool{}}
-	charts := newGuide(src, clinic.OutcomeKinds, entities.fold)
+	charts := newGuide(src, nil, entities.fold)
 	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
 		heads, err := charts.prepare(entries)
 		return func(lines []byte, e *event.Entry) []byte {

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
@@ -93,7 +94,7 @@ func patient(p clinic.Summary, replaces []string) object {
 		}},
 		{"gender", cmp.Or(clinic.SexOf(p.Sex), otherGenders[words.Fold(p.Sex)])},
 		{"birthDate", when(isDate(p.Born), p.Born)},
-		{"deceasedBoolean", when(p.Discharged == clinic.OutcomeDied, true)},
+		{"deceasedBoolean", when(p.Discharged == stays.OutcomeDied, true)},
 		{"link", links},
 	})
 }
@@ -106,18 +107,18 @@ func isDate(text string) bool {
 }
 
 // encounters gives one for each stay. The first has the patient's own id, and the last says how they are now.
-func encounters(p clinic.Summary, stays []clinic.Stay) (all []object) {
-	if len(stays) == 0 {
+func encounters(p clinic.Summary, each []*stays.Stay) (all []object) {
+	if len(each) == 0 {
 		return []object{encounter(keyID(p.Key), p, nil)}
 	}
-	for i, stay := range stays {
+	for i, stay := range each {
 		id := keyID(p.Key)
 		if i > 0 {
 			id += "-" + strconv.Itoa(i+1)
 		}
 		then := p
-		if i < len(stays)-1 {
-			then = clinic.Summary{Key: p.Key, Discharged: clinic.OutcomeOf(stay.Discharge)}
+		if i < len(each)-1 {
+			then = clinic.Summary{Key: p.Key, Discharged: stays.OutcomeOf(stay.Discharge)}
 			then.Complaint = stay.Arrival.Field("complaint")
 		}
 		all = append(all, encounter(id, then, stayPeriod(stay, then.Discharged != "")))
@@ -126,7 +127,7 @@ func encounters(p clinic.Summary, stays []clinic.Stay) (all []object) {
 }
 
 // stayPeriod never ends before it starts, which FHIR forbids and a wrong clock could cause.
-func stayPeriod(stay clinic.Stay, over bool) object {
+func stayPeriod(stay *stays.Stay, over bool) object {
 	start := stay.Arrival.At()
 	if !over || stay.Discharge == nil {
 		return object{{"start", instant(start)}}

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 )
 
 // eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
@@ -65,7 +66,7 @@ func (n *notes) subject(r *record.Record) member {
 func note(r *record.Record) member { return member{"note", list{concept(clinic.Describe(r))}} }
 
 func triage(r *record.Record, chart *notes) object {
-	t := clinic.TriageOf(r)
+	t := stays.TriageOf(r)
 	return resource("Observation", r.ID.String(), object{
 		status(r, "final"), chart.subject(r), note(r),
 		{"code", concept("Triage category")},

@@ -35,9 +35,6 @@ func (f folder) family(key string) (family []clinic.Case, cut bool, err error) {
 		cut = allowance.Cut()
 	}
 	fold(f.read, f.need)
-	if len(family) > 1 { // whose each record is, and so who is a patient at all, can then turn on a record of any kind
-		fold(f.read, clinic.Need{})
-	}
 	if cut {
 		fold(f.readLightly, f.need)
 	}

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"testing"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/model/event"
 )
 
-// stays is patients who come one after another. The first one's first dose is struck at the very end.
-func stays(patients int) *clinictest.Story {
+// manyStays is patients who come one after another. The first one's first dose is struck at the very end.
+func manyStays(patients int) *clinictest.Story {
 	s := clinictest.New()
 	var first event.ID
 	for n := range patients {
@@ -56,7 +55,7 @@ func (w *watched) Stretches() ([]func() ([]*event.Entry, error), error) {
 
 func TestAnExportStartsBeforeTheHistoryHasBeenRead(t *testing.T) {
 	for _, write := range []Format{{write: writeCSV}, {write: writeFHIR}} {
-		src := &watched{Story: stays(100), started: make(chan struct{})}
+		src := &watched{Story: manyStays(100), started: make(chan struct{})}
 		if err := write.Write(src, src, Standing{}); err != nil {
 			t.Error(err)
 		}
@@ -65,8 +64,8 @@ func TestAnExportStartsBeforeTheHistoryHasBeenRead(t *testing.T) {
 
 func TestAGuideForgetsChartsAndLearnsThemAgain(t *testing.T) {
 	const patients, room = 500, 1000
-	story := stays(patients)
-	g := newGuide(story, clinic.OutcomeKinds, entityMapper{written: map[event.Entity]bool{}}.fold)
+	story := manyStays(patients)
+	g := newGuide(story, nil, entityMapper{written: map[event.Entity]bool{}}.fold)
 	g.room = room
 	heads, struck, counted := 0, 0, 0
 	for _, e := range event.Pointers(story.Entries) {

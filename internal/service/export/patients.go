@@ -10,6 +10,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 )
 
 var patientColumns = []string{
@@ -37,7 +38,7 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 			keys = append(keys, entity.Key)
 		}
 	}
-	list := &lister{charts: newFolder(src, clinic.Need{Kinds: clinic.CaseKinds}), standing: standing}
+	list := &lister{charts: newFolder(src, clinic.Need{}), standing: standing}
 	var jobs []func() ([]patientRow, error)
 	for some := range slices.Chunk(keys, patientsInAJob) {
 		jobs = append(jobs, func() ([]patientRow, error) { return list.rows(some) })
@@ -91,7 +92,7 @@ func (l *lister) familyRows(key string) (rows []patientRow, _ error) {
 	for _, c := range family {
 		wristbands = append(wristbands, c.Keys...)
 		if !c.Withdrawn {
-			rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, label)...)})
+			rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, label+doubtsOf(c))...)})
 		}
 	}
 	if len(wristbands) > 1 {
@@ -109,14 +110,14 @@ func patientCells(c clinic.Case, standing string) []string {
 		allergies = append(allergies, allergy.Substance)
 	}
 	for _, stay := range c.Stays {
-		for _, r := range stay.Records {
+		for _, r := range stay.Landmarks {
 			if isOperation(r) && !r.NotDone() && clinic.ProcedureOf(r) != "" {
 				operations = append(operations, clinic.ProcedureOf(r))
 			}
 		}
 	}
 	if len(c.Stays) > 0 {
-		arrived = instant(c.Stays[0].Arrival.At())
+		arrived = instant(c.Stays[0].Arrived)
 		if last := c.Stays[len(c.Stays)-1].Discharge; last != nil && c.Discharged != "" {
 			discharged = instant(last.At())
 			to = last.Field("to")
@@ -139,4 +140,18 @@ func birthDate(born string) string {
 		return born
 	}
 	return identifier(born)
+}
+
+// doubtsOf gives the words that follow a row's standing if staff have yet to settle something that the row says.
+func doubtsOf(c clinic.Case) (doubts string) {
+	has := func(kinds ...string) bool {
+		return slices.ContainsFunc(c.Alerts, func(a record.Alert) bool { return slices.Contains(kinds, a.Kind) })
+	}
+	if has(record.AlertUnsorted) || slices.ContainsFunc(c.Stays, func(s *stays.Stay) bool { return s.Unconfirmed }) {
+		doubts += "; has records to sort"
+	}
+	if has(record.AlertPlace, record.AlertTriage, record.AlertIdentity, record.AlertDeath, record.AlertPlanned) {
+		doubts += "; records disagree"
+	}
+	return doubts
 }

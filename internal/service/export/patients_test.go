@@ -34,7 +34,7 @@ func TestThePatientListHasEachPatientOnceAndIsSafeInASpreadsheet(t *testing.T) {
 		"born":             {"1990-04-03", "", ""},
 		"bed":              {"'1-2", "", ""},
 		"allergies":        {"latex; morphine", "", ""},
-		"arrived":          {"2026-03-01T02:00:00Z", "2026-03-01T02:01:00Z", ""},
+		"arrived":          {"2026-03-01T02:00:00Z", "2026-03-01T02:01:00Z", "2026-03-01T02:09:00Z"},
 		"discharged":       {"", "2026-03-01T02:03:00Z", ""},
 		"outcome":          {"", "transferred", ""},
 		"discharged_to":    {"", "'@town", ""},

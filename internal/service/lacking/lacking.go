@@ -10,6 +10,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -43,7 +44,7 @@ type Chart struct {
 	// PlaceUnsure is set if they do have the patient in care, but a missing one could move or discharge them.
 	PlaceUnsure bool   `json:"place_unsure"`
 	Name        string `json:"name"`
-	clinic.Place
+	stays.Place
 	Latest *report.Hole `json:"latest,omitempty"` // the newest of what it lacks that an index names
 
 	whereaboutsInDoubt bool
@@ -77,7 +78,7 @@ func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List,
 // WhereaboutsInDoubt reports whether one of a list's charts is a patient's, and may lack a record that admits, moves or discharges them.
 func WhereaboutsInDoubt(gaps *report.GapList, i int) bool {
 	chart, _ := gaps.Chart(i)
-	return record.TypeOf(chart.Entity) == record.PatientType && gaps.MayLack(i, clinic.Whereabouts.Kinds)
+	return record.TypeOf(chart.Entity) == record.PatientType && gaps.MayLack(i, stays.Kinds)
 }
 
 func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read event.ChartReader) ([]Chart, error) {
@@ -94,7 +95,7 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 		}
 	}
 	err := wake.Each(ctx, patients, chartsAtOnce, func(_ context.Context, chart *Chart) error {
-		brief, _ := site.Within(read, clinic.Whereabouts)
+		brief, _ := site.Within(read, clinic.Need{})
 		patient, err := brief.Find(chart.Key)
 		chart.Name = cmp.Or(patient.Name, patient.Alias)
 		chart.Key = cmp.Or(patient.Key, chart.Key)

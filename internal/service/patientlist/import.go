@@ -234,7 +234,7 @@ func chartOf(site clinic.Site, read event.ChartReader, p *Patient, standings []f
 		c.doubtful = c.doubtful || own.Standing.Unsettled()
 	}
 	for _, key := range slices.Compact([]string{p.Wristband, p.cell}) {
-		within, allowance := site.Within(read, clinic.Need{Kinds: clinic.CaseKinds})
+		within, allowance := site.Within(read, clinic.Need{})
 		family, _, err := within.Cases(key)
 		if i := slices.IndexFunc(family, func(c clinic.Case) bool { return c.Wears(key) }); i >= 0 {
 			c.Case = family[i]

@@ -1,21 +1,27 @@
 // The form that strikes a record through.
 import { h } from "../../common/dom.js";
+import { patientHeading } from "../parts.js";
 import { dotted, when } from "../words.js";
 import { required, text } from "./fields.js";
 import { formScreen } from "./form.js";
-/** @import { Entity, Line } from "../types.js" */
+/** @import { Chart, Entity, Line, Page } from "../types.js" */
 
-/** @param {Line} target */
-export function correctionForm(target) {
+/**
+ * @param {Line} target
+ * @param {Page | Chart} page The chart that has it.
+ */
+export function correctionForm(target, page) {
+  const given = page.at[target.id];
+  const time = given === undefined ? when(target.time) : `${when(given)} (written ${when(target.time)})`;
   const [entity, ...also] = /** @type {[Entity, ...Entity[]]} */ (target.entities);
   return formScreen(entity, {
     title: "Correct",
     kind: "correction",
     heading: h(
-      "p",
-      { class: "card" },
-      target.text,
-      h("small", {}, dotted(entity.key, when(target.time), target.author)),
+      "div",
+      {},
+      "stays" in page && patientHeading(page),
+      h("p", { class: "card" }, target.text, h("small", {}, dotted(entity.key, time, target.author))),
     ),
     fields: [
       h("p", {}, "This record will stay in the chart, struck through. Afterwards, record what is right."),

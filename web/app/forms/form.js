@@ -7,7 +7,7 @@ import { record } from "../record.js";
 import { deliberate, steady } from "../steady.js";
 import { siteNow } from "../time.js";
 import { reason } from "../words.js";
-import { moment, text } from "./fields.js";
+import { choice, moment, text } from "./fields.js";
 import { interpret } from "./interpret.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
@@ -134,6 +134,21 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
 /** @param {string} key */
 export const patient = (key) => ({ type: "patient", key });
 
+/** The kinds of record that say that the patient is here, unless they are paperwork. */
+const careKinds = ["triage", "vitals", "drug_order", "drug_dose", "transfusion", "surgery", "move", "discharge"];
+
+/**
+ * Asks which stay a record of care is in, if the patient has been discharged.
+ * @param {Chart} chart
+ * @param {string} kind
+ */
+function stayQuestion({ discharged, stay }, kind) {
+  if (!discharged || discharged === "died" || !stay || !careKinds.includes(kind)) return [];
+  /** @param {string} answer */
+  const say = (answer) => (answer === "new" ? "New arrival" : "Last stay's paperwork");
+  return choice("stay", "This patient was discharged. Which is this?", ["new", stay], { required: true, say });
+}
+
 /**
  * A form on a patient's chart, headed by who they are. It writes on the wristband that was opened, so that the record
  * stays with that person if a merge is undone. Details go on the wristband that stays, whose own are the ones shown.
@@ -145,5 +160,6 @@ export function chartForm(chart, form) {
   return formScreen(patient(own ? chart.key : (chart.merged_into ?? chart.key)), {
     heading: patientHeading(chart),
     ...form,
+    fields: [stayQuestion(chart, form.kind), ...form.fields],
   });
 }

@@ -41,15 +41,14 @@ async function wardWarnings({ ward }) {
 
 /**
  * @param {string} key
- * @param {Body} body
  */
-async function takenWarning(key, { at }) {
+async function takenWarning(key) {
   const chart = await call("chart", { key, lines: 0 });
   const who = dotted(nameOf(chart), chart.sex, chart.age && `age ${chart.age}`);
   const returns =
     chart.discharged === "died"
       ? "This does not admit them: if they are alive, correct the death"
-      : `This admits them again${at ? " if it is dated after they left, and may do so anyway if their discharge has no When" : ""}`;
+      : "This admits them again. For the last stay's paperwork, open their chart";
   const effect = chart.discharged ? `(discharged: ${chart.discharged}). ${returns}` : "and is in use";
   return `${key} already belongs to ${who} ${effect}. For anyone else, use another wristband.`;
 }
@@ -63,7 +62,7 @@ export function registerForm(ward, wristband) {
   const prepare = async ({ wristband, ...body }) => {
     const taken = await wearer(String(wristband));
     const key = taken?.key ?? String(wristband);
-    const warnings = [...(taken ? [await takenWarning(key, body)] : []), ...(await wardWarnings(body))];
+    const warnings = [...(taken ? [await takenWarning(key)] : []), ...(await wardWarnings(body))];
     return { entity: patient(key), body: { ...body, admit: true }, warnings, next: chartScreen(key) };
   };
   const fields = [
@@ -93,7 +92,7 @@ export async function registerUnknown(ward) {
   const fields = [placeFields({ ward }), personalFields({}), reportTicks("register")];
   /** @param {Body} body */
   const prepare = async (body) => ({
-    body: { ...body, alias },
+    body: { ...body, alias, admit: true },
     warnings: await wardWarnings(body),
     next: chartScreen(key),
   });

@@ -4,16 +4,17 @@ import { call } from "../engine.js";
 import { registerForm, registerUnknown } from "../forms/identity.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { bedOf, button, section, substances, triageTag } from "../parts.js";
+import { bedOf, button, empty, section, substances, triageTag } from "../parts.js";
 import { count, dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { dosesToSort, dueLines } from "./drugs.js";
+import { toSortCards } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Row } from "../types.js" */
 
 const rowsAtATime = 40;
-/** More would push the patients off the screen. Each row counts its own among its alerts. */
-const dosesAtATime = 2;
+/** More would push the most urgent patients off the screen. */
+const sortedAtATime = 2;
 
 /** @type {Record<string, string>} */
 const hazardNames = {
@@ -40,6 +41,7 @@ function row(patient, ward) {
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
       dueLines(patient),
       patient.hazards?.map((kind) => h("small", { class: "danger" }, `Hazard: ${hazardNames[kind] ?? kind}`)),
+      patient.to_sort && patient.discharged && h("small", { class: "caution" }, "Discharged, and may be back"),
       patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
       patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
     ),
@@ -59,6 +61,10 @@ export function boardScreen(ward) {
   const draw = async () => {
     const { notice, nothing } = await listStanding();
     const patients = await call("board");
+    const toSort = [
+      ...patients.flatMap(toSortCards),
+      ...patients.flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key))),
+    ];
     return [
       h(
         "div",
@@ -66,12 +72,8 @@ export function boardScreen(ward) {
         button("Register", () => open(registerForm(ward)), "primary"),
         button("Unknown patient", () => registerUnknown(ward)),
       ),
-      section(
-        "Doses to sort",
-        patients
-          .flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key)))
-          .slice(0, dosesAtATime),
-      ),
+      section("To sort", toSort.slice(0, sortedAtATime)),
+      toSort.length > sortedAtATime && empty(`${toSort.length - sortedAtATime} more to sort follow these.`),
       h("h2", {}, count(patients.length, "patient")),
       notice,
       ...patients.slice(0, shown).map((patient) => row(patient, ward)),

@@ -15,6 +15,7 @@ import { caveats, history, linesAtATime } from "./history.js";
 import { identityDoubts, unknownWristband } from "./identity.js";
 import { paperScreen } from "./paper.js";
 import { photoSection } from "./photos.js";
+import { stayLines } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart } from "../types.js" */
 
@@ -55,6 +56,7 @@ export function chartScreen(key) {
     return [
       patientHeading(chart),
       ...identityDoubts(chart),
+      ...stayLines(chart),
       ...caveats(chart),
       keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
       complaint && h("p", {}, complaint),

@@ -23,7 +23,7 @@ export function caveats(page) {
   const alerts = standingAlerts(page.alerts);
   // Two people on one chart have a card of their own, which good news above it would weaken.
   const mixed = alerts.some((alert) => alert.kind === "identity");
-  const conflicts = alerts.filter((alert) => alert.kind !== "late" && alert.kind !== "identity");
+  const conflicts = alerts.filter((alert) => !["late", "identity", "stay"].includes(alert.kind));
   const late = alerts.filter((alert) => alert.kind === "late");
   const more = late.length - lateAtATime;
   return [
@@ -64,7 +64,7 @@ function row(line, page) {
       state && stateTag(state),
     ),
     addendum && button("Add", () => open(addendumForm(page, line)), "quiet"),
-    !line.missing && !line.struck && button("Correct", () => open(correctionForm(line)), "quiet"),
+    !line.missing && !line.struck && button("Correct", () => open(correctionForm(line, page)), "quiet"),
   );
 }
 

@@ -43,7 +43,9 @@ function card(notice) {
       "div",
       { class: "grid" },
       button("Open chart", () => open(screen(entity.key))),
-      alert?.hazard ? decideButton(alert) : button("Acknowledge", () => acknowledge(notice, form)),
+      alert?.hazard
+        ? decideButton(alert)
+        : alert?.kind !== "stay" && button("Acknowledge", () => acknowledge(notice, form)),
     ),
   );
 }

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -119,7 +120,7 @@ func (c *Cache) unname(card *Card) {
 func (card *Card) notePlace(e *event.Entry) {
 	r := record.NewRecord(e)
 	left := r.Kind == record.KindDischarge
-	if ward := clinic.PlaceOf(r).Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.FirstPlace().Before(card.Placed)) {
+	if ward := stays.PlaceOf(r).Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.FirstPlace().Before(card.Placed)) {
 		card.Ward = ward
 		if left {
 			card.Ward = ""

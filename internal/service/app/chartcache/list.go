@@ -3,7 +3,7 @@ package chartcache
 import (
 	"slices"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -40,7 +40,7 @@ func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
 
 // Needs reports whether a ward's screens depend on a chart. One that names no ward, as blood in stock does, is every ward's, and a phone of no ward serves them all.
 func Needs(ward string, line census.Line) bool {
-	return ward == "" || len(line.Wards) == 0 || slices.ContainsFunc(line.Wards, func(w string) bool { return clinic.SameWard(w, ward) })
+	return ward == "" || len(line.Wards) == 0 || slices.ContainsFunc(line.Wards, func(w string) bool { return stays.SameWard(w, ward) })
 }
 
 // allowFor takes back what was vouched for beyond some positions that have not been read. It matters when a server

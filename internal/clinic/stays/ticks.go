@@ -1,4 +1,4 @@
-package clinic
+package stays
 
 import (
 	"slices"
@@ -38,9 +38,9 @@ func ticksIn(r *record.Record, field string) (ticks []Tick) {
 }
 
 // Ticked gives what the stay's registrations have ticked and not taken back, each item as it was first ticked.
-func (stay Stay) Ticked() (ticked []Tick) {
+func (s *Stay) Ticked() (ticked []Tick) {
 	index := map[string]int{} // by code
-	for _, r := range record.History(stay.Records).Of(record.KindRegister) {
+	for _, r := range s.Landmarks.Of(record.KindRegister) {
 		for _, gone := range unticks(r) {
 			if i, stands := index[gone.Code()]; stands {
 				ticked[i] = Tick{}
@@ -57,27 +57,20 @@ func (stay Stay) Ticked() (ticked []Tick) {
 	return slices.DeleteFunc(ticked, func(t Tick) bool { return t.Record == nil })
 }
 
-// reportItems gives what is ticked for the latest stay.
-func (p person) reportItems() []string {
-	if !slices.ContainsFunc(p.Of(record.KindRegister), func(r *record.Record) bool { return len(TicksOf(r)) > 0 }) {
-		return nil // which spares most folds the cutting into stays
-	}
-	stays := p.stays()
-	return tickTexts(stays[len(stays)-1].Ticked())
-}
-
-func tickTexts(ticks []Tick) (texts []string) {
+// TickTexts gives the text of each tick.
+func TickTexts(ticks []Tick) (texts []string) {
 	for _, tick := range ticks {
 		texts = append(texts, tick.Text)
 	}
 	return texts
 }
 
-func ticksInWords(r *record.Record) string {
+// TicksInWords says what a record ticks for the daily report, and what it takes off.
+func TicksInWords(r *record.Record) string {
 	if r.Kind != record.KindRegister && r.Kind != record.KindSurgery && r.Kind != record.KindDischarge {
 		return ""
 	}
 	return words.Joined(". ",
-		words.Labelled("For the report:", words.Joined("; ", tickTexts(TicksOf(r))...)),
-		words.Labelled("Taken off the report:", words.Joined("; ", tickTexts(unticks(r))...)))
+		words.Labelled("For the report:", words.Joined("; ", TickTexts(TicksOf(r))...)),
+		words.Labelled("Taken off the report:", words.Joined("; ", TickTexts(unticks(r))...)))
 }

@@ -1,4 +1,4 @@
-package clinic
+package stays
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 )
@@ -68,15 +67,17 @@ func OutcomeOf(r *record.Record) string {
 	return cmp.Or(r.Field("outcome"), "discharged")
 }
 
-// afterDeath raises the last record that suggests that a dead patient is alive. Each ward that one names is told.
-func afterDeath(in *record.Inbox, p person, sum *Summary) {
-	w := p.passage()
-	if w.death == nil {
+// RaiseSignsOfLife raises the last record that suggests that a dead patient is alive. Each ward that one names is told.
+func (c *Chart) RaiseSignsOfLife(in *record.Inbox, w *Whereabouts, say func(*record.Record) string) {
+	if c.Death == nil {
 		return
 	}
-	signs := w.openElsewhere()
-	for _, r := range p.History {
-		if r.Stands() && Site(in.Site).suggestsLife(r) && w.followsDeath(r) {
+	signs := c.openElsewhere()
+	for _, r := range c.history {
+		if !r.Stands() || !c.followsDeath(r) || !SuggestsLife(in.Site, r) {
+			continue
+		}
+		if paperwork := c.names.named(r) != nil && c.knew(r, c.Death) && r.Kind != record.KindDischarge; !paperwork {
 			signs = append(signs, r)
 		}
 	}
@@ -84,25 +85,25 @@ func afterDeath(in *record.Inbox, p person, sum *Summary) {
 		return
 	}
 	in.Raise(record.AlertDeath, "This patient is recorded as dead, and another record suggests that they are alive. If they are, correct the death",
-		record.History{w.death, signs.Last()}, Describe)
-	wards := signs.Of(record.KindRegister, record.KindMove).Values(func(r *record.Record) string { return r.Field("ward") })
-	sum.Claimed = slices.DeleteFunc(wards, func(ward string) bool { return ward == "" })
+		record.History{c.Death, slices.MaxFunc(signs, record.ByTimeOfCare)}, say)
+	for _, r := range signs.Of(record.KindRegister, record.KindMove) {
+		w.claim(Place{Ward: r.Field("ward")})
+	}
 }
 
 // followsDeath is false of what the death's author had seen, which is often typed after the time that the death gives.
-func (w *passage) followsDeath(r *record.Record) bool {
-	at := r.CareTime()
-	if r.NotBefore != 0 { // it was held back behind a discharge
-		at = r.At()
+func (c *Chart) followsDeath(r *record.Record) bool {
+	if c.Death == nil || r == c.Death {
+		return false
 	}
-	return !r.DoneEarlier() && w.WroteAfter(r, w.death) || at > w.death.At() && !w.WroteAfter(w.death, r)
+	return !r.DoneEarlier() && c.WroteAfter(r, c.Death) || r.CareTime() > c.Death.At() && !c.WroteAfter(c.Death, r)
 }
 
-// openElsewhere gives the last change of each wristband that was merged with a dead patient's while its own stay lasted.
-func (w *passage) openElsewhere() (open record.History) {
+// openElsewhere gives the last arrival or move of each wristband that was merged with a dead patient's while it was in care.
+func (c *Chart) openElsewhere() (open record.History) {
 	met := map[string]bool{}
-	for _, r := range slices.Backward(w.ordered) {
-		if !met[r.Band()] && r.Kind != record.KindDischarge && !toMortuary(r) && !w.IsAbout(w.death, r.Band()) {
+	for _, r := range slices.Backward(c.InCareOrder(c.history.Of(record.KindRegister, record.KindMove, record.KindDischarge))) {
+		if !met[r.Band()] && r.Kind != record.KindDischarge && !toMortuary(r) && !c.IsAbout(c.Death, r.Band()) {
 			open = append(open, r)
 		}
 		met[r.Band()] = true
@@ -110,16 +111,17 @@ func (w *passage) openElsewhere() (open record.History) {
 	return open
 }
 
-func (s Site) suggestsLife(r *record.Record) bool {
+// SuggestsLife reports whether a record would not be written of a patient who has died.
+func SuggestsLife(s record.Site, r *record.Record) bool {
 	switch r.Kind {
 	case record.KindRegister:
-		return arrives(r, false) && !toMortuary(r)
+		return (r.Admits() || r.Field("ward") != "" || r.Field("stay") == New) && !toMortuary(r)
 	case record.KindMove:
 		return !toMortuary(r) && (s.Staffed == nil || r.Field("ward") == "" || s.Staffed(r.Field("ward")))
 	case record.KindDischarge:
 		return !Died(r)
 	case record.KindTriage:
-		return category(r) != "black"
+		return Category(r) != "black"
 	case record.KindVitals:
 		return slices.ContainsFunc([]string{"pulse", "systolic", "resp"}, func(sign string) bool {
 			n, _ := r.Number(sign)
@@ -128,7 +130,7 @@ func (s Site) suggestsLife(r *record.Record) bool {
 	case record.KindOrder:
 		return r.Field("stop") == ""
 	case record.KindDose:
-		return drugs.Given(r)
+		return showsPresence(r)
 	}
 	return r.Kind == record.KindTransfusion || r.Kind == record.KindSurgery && r.Field("addendum_to") == ""
 }

@@ -1,0 +1,204 @@
+package stays
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"lifeboat/internal/clinic/record"
+)
+
+// atTheDoor is how long before an arrival is recorded the new stay's care may have begun.
+const atTheDoor = 6 * time.Hour
+
+// File divides a patient's records into stays.
+func File(h record.History, k record.Knowledge) *Chart {
+	c := &Chart{
+		timing: timing{Knowledge: k, typedUp: map[*record.Record]bool{}}, history: h, names: readNames(h, k),
+		placed: map[string]bool{}, bounds: map[*record.Record]int{}, stayOf: map[*record.Record]*Stay{}, unfiled: map[*record.Record]bool{},
+	}
+	deaths := slices.DeleteFunc(h.Of(record.KindDischarge), func(r *record.Record) bool { return !Died(r) })
+	c.Death = k.InCareOrder(deaths).Last()
+
+	periods := c.divide()
+	periodOf := make([]int, len(h))
+	for i, r := range h {
+		if r.Struck {
+			continue
+		}
+		at, sure := c.periodOf(r, periods)
+		periodOf[i] = at
+		if !sure {
+			periods[at].unfiled = append(periods[at].unfiled, r)
+		}
+	}
+	periods[len(periods)-1].Discharge = c.Death
+	c.join(periods)
+
+	for i, r := range h {
+		if stay := periods[periodOf[i]]; r.Stands() && r.Movable() {
+			stay.Records = append(stay.Records, r)
+		}
+	}
+	c.Stays = slices.DeleteFunc(c.Stays, func(s *Stay) bool { return len(s.Records)+len(s.arrivals) == 0 })
+	for _, s := range c.Stays {
+		c.restateDischarge(s)
+		c.summarise(s)
+		if s != c.Last() {
+			for _, r := range s.Records {
+				c.stayOf[r] = s
+			}
+		}
+	}
+	for _, d := range c.disputes {
+		s := cmp.Or(c.stayOf[d.discharge], c.Last())
+		s.Doubtful = append(s.Doubtful, d.discharge)
+		s.Unconfirmed = true
+	}
+	c.Last().thinVitals()
+	for _, r := range c.Last().unfiled {
+		c.unfiled[r] = true
+	}
+	return c
+}
+
+// periodOf gives the index of the period that a record is in, and whether that is beyond doubt.
+func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) {
+	if len(periods) == 1 {
+		return 0, true
+	}
+	named := c.names.named(r)
+	if _, bounds := c.bounds[r]; bounds || named == nil {
+		return c.periodByTime(r, periods)
+	}
+	at, sure = c.periodByTime(named, periods)
+	if c.names.filed[r] != nil {
+		return at, true
+	}
+	// Whoever had not heard of the discharge could not have known that the patient might be back.
+	if end := periods[at].Discharge; end != nil && c.after(r, end) && !c.knew(r, end) {
+		return c.periodByTime(r, periods)
+	}
+	return at, sure || !showsPresence(r)
+}
+
+// periodByTime is periodOf for a record that names no stay.
+func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bool) {
+	at, bounds := c.bounds[r]
+	if !bounds {
+		at = sort.Search(len(periods)-1, func(i int) bool { return !c.isPast(r, periods[i].Discharge, periods[i+1].arrivals) })
+	}
+	period := periods[at]
+	present := (showsPresence(r) || bounds && r.Kind != record.KindDischarge) && !c.followsDeath(r)
+	if at > 0 && !c.sinceArrival(r, period.arrivals) {
+		if !bounds && (!present || isVitals(r) && len(period.arrivals) > 0) {
+			return at - 1, true
+		}
+		return at, !present
+	}
+	if at > 0 && !c.surelyReturns(period.arrivals[0], periods[at-1].Discharge) {
+		return at, !present
+	}
+	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
+}
+
+// mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge
+// does not say when that was. It may if it is a move or a triage that was typed afterwards, or is on a wristband that was
+// never registered and that the discharge's author did not know of, after the stay had long been quiet.
+func (c *Chart) mayBeReturn(r, discharge *record.Record) bool {
+	if len(c.Merges) > 0 && !c.placed[r.Band()] && !c.IsAbout(discharge, r.Band()) {
+		return untimed(discharge) && r.CareTime() > c.lastCareBefore(discharge)+atTheDoor.Milliseconds()
+	}
+	return (r.Kind == record.KindMove || r.Kind == record.KindTriage) && c.mayFollow(r, discharge)
+}
+
+// lastCareBefore is the time of the last record that is dated before a discharge, on the wristbands that were registered.
+func (c *Chart) lastCareBefore(discharge *record.Record) int64 {
+	if c.careTimes == nil {
+		c.careTimes = []int64{0}
+		for _, r := range c.history {
+			if r.Stands() && c.placed[r.Band()] && (showsPresence(r) || r.Kind == record.KindRegister) {
+				c.careTimes = append(c.careTimes, r.CareTime())
+			}
+		}
+		slices.Sort(c.careTimes)
+	}
+	later, _ := slices.BinarySearch(c.careTimes, discharge.CareTime()+1)
+	return c.careTimes[max(later-1, 0)]
+}
+
+// isPast reports whether a record belongs after a discharge. It is given the arrivals that follow that, since a return
+// is dated before a discharge that was forgotten.
+func (c *Chart) isPast(r, discharge *record.Record, next record.History) bool {
+	if c.after(r, discharge) {
+		return true
+	}
+	if len(next) == 0 || c.after(next[0], discharge) {
+		return false
+	}
+	return c.sinceArrival(r, next) && (c.typedAfter(r, discharge) || c.typedAfter(r, next[0]))
+}
+
+// sinceArrival reports whether the first of a period's arrivals accounts for a record.
+func (c *Chart) sinceArrival(r *record.Record, arrivals record.History) bool {
+	return len(arrivals) > 0 && (r.CareTime() >= arrivals[0].CareTime()-atTheDoor.Milliseconds() || c.after(r, arrivals[0]))
+}
+
+// showsPresence reports whether a record is of care that needs the patient to be here. A registration whose body is missing
+// may be an arrival.
+func showsPresence(r *record.Record) bool {
+	switch r.Kind {
+	case record.KindRegister:
+		return r.Missing
+	case record.KindMove:
+		return !isPlan(r)
+	case record.KindTriage:
+		return true
+	case record.KindVitals, record.KindOrder, record.KindDose, record.KindTransfusion, record.KindSurgery:
+		return !r.Missing && !r.Stops() && !r.NotDone() && r.Field("given") != "false" && r.Field("addendum_to") == ""
+	}
+	return false
+}
+
+// join makes the chart's stays from its periods. A period that holds only paperwork, or care that is yet to be sorted, is
+// replaced by the stay before it.
+func (c *Chart) join(periods []*Stay) {
+	settled := c.settled()
+	for i, period := range periods {
+		movedBack := func(move *record.Record) bool { return c.typedAfter(move, c.Last().Discharge) }
+		isStay := i == 0 || len(period.arrivals) > 0 || slices.ContainsFunc(period.unfiled.Of(record.KindMove), movedBack) ||
+			period.Discharge != nil && len(period.unfiled.Of(record.KindTriage, record.KindMove)) > 0
+		period.mayBePaperwork = i > 0 && (len(period.arrivals) == 0 || slices.Contains(period.unfiled, period.arrivals[0]))
+		period.unfiled = slices.DeleteFunc(period.unfiled, settled)
+		period.Doubtful = slices.DeleteFunc(slices.Clone(period.unfiled), isVitals)
+		if end := period.Discharge; end != nil {
+			// Whichever stay the earlier records were of, the patient has left since.
+			period.unfiled = slices.DeleteFunc(period.unfiled, func(r *record.Record) bool { return c.Death != nil || !c.mayBeReturn(r, end) })
+		}
+		if isStay {
+			c.Stays = append(c.Stays, period)
+			continue
+		}
+		last := c.Last()
+		if period.Discharge != nil {
+			last.Discharge = period.Discharge
+			last.unfiled = nil
+		}
+		last.unfiled = append(last.unfiled, period.unfiled...)
+		last.Doubtful = append(last.Doubtful, period.Doubtful...)
+		periods[i] = last
+	}
+}
+
+// restateDischarge lets a discharge that names an ended stay change how that ended.
+func (c *Chart) restateDischarge(s *Stay) {
+	if s.Discharge == nil || Died(s.Discharge) {
+		return
+	}
+	for _, r := range s.Records.Of(record.KindDischarge) {
+		if _, bounds := c.bounds[r]; !bounds && !isPlan(r) && !Died(r) && c.knew(r, s.Discharge) {
+			s.Discharge = r
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package stays
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+)
+
+// Whereabouts is where a patient is, or may be.
+type Whereabouts struct {
+	Place Place `json:"place"`
+	// Home is the ward and bed that stay the patient's while Place is one that no phone belongs to.
+	Home *Place `json:"home,omitempty"`
+	// Claimed are the wards that may have the patient, while records disagree or are under To sort. Each one's board lists them.
+	Claimed []string `json:"claimed,omitempty"`
+	// ClaimedBeds are the beds that those records give.
+	ClaimedBeds []Place `json:"claimed_beds,omitempty"`
+}
+
+func (w *Whereabouts) claim(place Place) {
+	if place.Ward != "" && !slices.Contains(w.Claimed, place.Ward) && len(w.Claimed) < record.LeastReach {
+		w.Claimed = append(w.Claimed, place.Ward)
+	}
+	if place.Ward != "" && place.Bed != "" && len(w.ClaimedBeds) < record.LeastReach {
+		w.ClaimedBeds = append(w.ClaimedBeds, place)
+	}
+}
+
+// Whereabouts follows the patient's registrations and moves, and raises the records that disagree on where they are.
+// If the wristband may be on several people, their registrations can name different wards without disagreeing.
+func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
+	j := c.journey(in.Site)
+	w := Whereabouts{Place: j.now}
+	if j.home != j.now && j.home.Ward != "" {
+		w.Home = &j.home
+	}
+	if disputed := c.disputedPlaces(sharedBand); len(disputed) > 0 {
+		in.Raise(record.AlertPlace, "Records disagree on where this patient is", disputed, PlaceInWords)
+		for _, r := range disputed.Of(record.KindMove, record.KindRegister) {
+			w.claim(PlaceOf(r))
+		}
+	}
+	if last := c.Last(); last.Discharge != nil { // a patient who may be back is where that care was given
+		for _, r := range last.unfiled {
+			w.claim(Place{Ward: cmp.Or(PlaceOf(r).Ward, in.Site.WardOf(r.ID))})
+		}
+	}
+	return w
+}
+
+// journey goes through every stay, since one whose arrival names no ward goes on in the ward of the stay before.
+// Within a stay, the registrations give the first place and the moves follow.
+func (c *Chart) journey(site record.Site) journey {
+	j := journey{staffed: site.Staffed}
+	if first := c.firstRecord(); first != nil {
+		j.to(Place{Ward: site.WardOf(first.ID)})
+	}
+	for i, s := range c.Stays {
+		j.now.Bed = ""
+		j.home.Bed = ""
+		first := cmp.Or(s.firstEssential(), s.Arrival)
+		if i > 0 && (c.names.filed[s.Arrival] != nil || !c.IsAbout(first, c.Stays[i-1].Arrival.Band())) {
+			j.to(Place{Ward: site.WardOf(first.ID)})
+		}
+		for _, r := range slices.Concat(s.Landmarks.Of(record.KindRegister), s.Landmarks.Of(record.KindMove)) {
+			if c.isCurrent(r) {
+				j.to(PlaceOf(r))
+			}
+		}
+	}
+	return j
+}
+
+// firstRecord gives the record whose author's ward has the patient until another is named. It is one that every phone keeps.
+func (c *Chart) firstRecord() (first *record.Record) {
+	if len(c.Stays) > 0 {
+		first = c.Stays[0].firstEssential()
+	}
+	return cmp.Or(first, c.history.Of(record.KindSplit).Last(), record.Head(c.history, 1).Last())
+}
+
+// isCurrent is false of care from between two stays that is yet to be sorted. It says nothing of a patient who has arrived since.
+func (c *Chart) isCurrent(r *record.Record) bool {
+	last := c.Last()
+	return !c.unfiled[r] || last.mayBePaperwork || last.Discharge != nil
+}
+
+// disputedPlaces gives the records that each say where the patient is now, or how they left, if those disagree.
+func (c *Chart) disputedPlaces(sharedBand bool) record.History {
+	last := c.Last()
+	if last.Discharge != nil {
+		discharges := c.Current(last.Landmarks.Of(record.KindDischarge).InHistoryOrder())
+		if c.Death != nil || !discharges.Differ(PlaceInWords) {
+			return nil
+		}
+		return discharges
+	}
+	moves := slices.DeleteFunc(last.Landmarks.Of(record.KindMove), func(r *record.Record) bool { return !c.isCurrent(r) })
+	current := c.Current(moves.InHistoryOrder())
+	disagree := current.Differ(func(r *record.Record) string { return WardKey(r.Field("ward")) + " " + r.Field("bed") })
+
+	if !sharedBand {
+		current = record.Weave(current, c.standingRegistrations(moves))
+	}
+	inWards := slices.DeleteFunc(slices.Clone(current), func(r *record.Record) bool { return r.Field("ward") == "" })
+	disagree = disagree || inWards.Differ(func(r *record.Record) string { return WardKey(r.Field("ward")) })
+
+	for _, d := range record.Tail(c.disputes, record.LeastReach) {
+		settles := func(move *record.Record) bool { return c.WroteAfter(move, d.discharge) && c.WroteAfter(move, d.claim) }
+		if c.InLast(d.discharge) && !slices.ContainsFunc(record.Tail(moves, record.LeastReach), settles) {
+			current = record.Weave(current, record.History{d.claim, d.discharge}.InHistoryOrder())
+			disagree = true
+		}
+	}
+	if !disagree {
+		return nil
+	}
+	return current
+}
+
+// standingRegistrations gives the present stay's registrations whose wards nothing has replaced. Once the patient has moved, only a move can.
+func (c *Chart) standingRegistrations(moves record.History) record.History {
+	placing := slices.DeleteFunc(c.Last().Records.Of(record.KindRegister), func(r *record.Record) bool { return r.Field("ward") == "" })
+	placing = record.Tail(placing, record.LeastReach)
+	if len(moves) == 0 {
+		return c.Current(placing)
+	}
+	return slices.DeleteFunc(slices.Clone(placing), func(r *record.Record) bool {
+		return slices.ContainsFunc(record.Tail(moves, record.LeastReach), func(move *record.Record) bool {
+			switch {
+			case c.WroteAfter(move, r):
+				return true
+			case !c.IsAbout(move, r.Band()):
+				return false
+			case c.after(r, move):
+				return !r.Admits() && !c.names.isNew(r) // it only restates the patient's details
+			}
+			// An outside system, or a phone of an earlier release, does not say which registration it had seen.
+			return !slices.ContainsFunc(placing, func(seen *record.Record) bool { return c.WroteAfter(move, seen) })
+		})
+	})
+}
+
+// Kinds are the records that can say whether a patient is in care, and where. A missing dose or set of vital signs is
+// not taken to hide a return.
+var Kinds = []string{
+	record.KindRegister, record.KindMove, record.KindDischarge, record.KindFiling, record.KindMerge, record.KindSplit,
+	record.KindCorrection, record.KindAcknowledge, record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery,
+}

@@ -1,0 +1,98 @@
+package app
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strconv"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/model/event"
+)
+
+// nameStay has a record of a patient's care name the stay that its author was shown. If the author has answered that
+// this is a new arrival, it first writes that arrival, and returns it.
+func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
+	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	draft.Zone = a.zone()
+	key := draft.Key(record.PatientType)
+	answer := draft.Field("stay")
+	switch {
+	case key == "" || !draft.Movable():
+	case answer == "":
+		who, _ := a.site().Find(key) // reading the chart cache cannot fail
+		id, sure := stayFor(who, draft)
+		if draft.Kind == record.KindRegister && draft.Admits() && (!sure || id == who.Stay) {
+			w.Body = withStay(w.Body, stays.New)
+		} else if sure {
+			w.Body = withStay(w.Body, id.String())
+		}
+	case answer == stays.New && draft.Kind != record.KindRegister:
+		if err := w.Check(); err != nil {
+			return nil, err
+		}
+		arrival, err := a.submitOne(a.arrivalFor(draft, w.Form))
+		if err != nil {
+			return nil, err
+		}
+		w.Body = withStay(w.Body, arrival.ID.String())
+		return []event.Event{arrival}, nil
+	}
+	return nil, nil
+}
+
+// stayFor gives the stay that a draft is in, unless the chart leaves that open. Care from paper goes in the stay of its date.
+func stayFor(who clinic.Summary, draft *record.Record) (id event.ID, sure bool) {
+	if len(who.Stays) == 0 || who.Discharged != "" || len(who.ToSort) > 0 {
+		return id, false
+	}
+	at, dated := draft.Moment("at")
+	i := len(who.Stays) - 1
+	for dated && i > 0 && at < who.Stays[i].Arrived && at <= who.Stays[i-1].Left+record.CloseCare.Milliseconds() {
+		i--
+	}
+	return who.Stays[i].ID, true
+}
+
+// arrivalFor makes the registration that begins the stay which a draft is the first care of.
+func (a *App) arrivalFor(draft *record.Record, form string) event.Write {
+	fields := map[string]any{"admit": true, "stay": stays.New}
+	if ward := a.host.Status().Self.Ward; ward != "" {
+		fields["ward"] = ward
+	}
+	for _, name := range []string{"at", "by", "recorder"} {
+		if value := draft.Get(name); value.Exists() {
+			fields[name] = json.RawMessage(value.Raw)
+		}
+	}
+	body, _ := json.Marshal(fields) // each value is valid
+	if form != "" {
+		form += "+"
+	}
+	return event.Write{Entities: []event.Entity{patient(draft.Key(record.PatientType))}, Kind: record.KindRegister, Body: body, Form: form}
+}
+
+// withStay sets a body's `stay`, and leaves the rest of it byte for byte. A body that has no room, or is no object, is left as it is.
+func withStay(body []byte, stay string) []byte {
+	value := []byte(strconv.Quote(stay))
+	object := bytes.TrimSpace(body)
+	var named []byte
+	switch old := gjson.GetBytes(object, "stay"); {
+	case !bytes.HasPrefix(object, []byte("{")):
+		return body
+	case old.Exists():
+		named = slices.Concat(object[:old.Index], value, object[old.Index+len(old.Raw):])
+	case len(bytes.TrimSpace(object[1:len(object)-1])) == 0:
+		named = slices.Concat([]byte(`{"stay":`), value, []byte("}"))
+	default:
+		named = slices.Concat(object[:len(object)-1], []byte(`,"stay":`), value, []byte("}"))
+	}
+	if len(named) > event.MaxBody {
+		return body
+	}
+	return named
+}

@@ -1,0 +1,65 @@
+// What the board and the chart say of a patient's stays, and the presses that file what is under To sort.
+
+import { h } from "../../common/dom.js";
+import { open, refresh } from "../navigation.js";
+import { button, triageTag } from "../parts.js";
+import { record } from "../record.js";
+import { dotted, nameOf, reason, when } from "../words.js";
+import { chartScreen } from "./chart.js";
+
+/** @import { Summary, ToSort } from "../types.js" */
+
+/**
+ * The question that some records leave open, and a button for each answer.
+ * @param {Summary} patient
+ * @param {ToSort} item
+ */
+function question(patient, { records, text, earlier, later }) {
+  const form = crypto.randomUUID(); // so that a double press files them once
+  /** @param {string} stay */
+  const file = (stay) =>
+    record({ type: "patient", key: patient.merged_into ?? patient.key, kind: "filing", body: { records, stay }, form })
+      .then(() => refresh())
+      .catch((error) => window.alert(reason(error)));
+  const back = later === "new";
+  return [
+    h("p", { class: "caution" }, back ? "Has this patient come back?" : "Which stay was this care in?"),
+    h("p", {}, text),
+    h(
+      "div",
+      { class: "grid" },
+      button(back ? "New arrival" : "This stay", () => file(later)),
+      button("Last stay's paperwork", () => file(earlier)),
+    ),
+  ];
+}
+
+/**
+ * A patient's cards for the board's To sort.
+ * @param {Summary} patient
+ */
+export const toSortCards = (patient) =>
+  (patient.to_sort ?? []).map((item) => {
+    const who = h("span", {}, h("strong", {}, nameOf(patient)), h("small", {}, patient.key));
+    const heading = button([triageTag(patient), who], () => open(chartScreen(patient.key)), "row");
+    return h("article", { class: "card late" }, heading, question(patient, item));
+  });
+
+/**
+ * What a chart says of its stays: what is to sort, and when an earlier stay ended.
+ * @param {Summary} chart
+ */
+export function stayLines(chart) {
+  const [earlier, latest] = chart.stays.slice(-2);
+  const cards = (chart.to_sort ?? []).map((item) =>
+    h(
+      "div",
+      { class: "card late" },
+      question(chart, item),
+      h("small", {}, "If they never left, correct the discharge."),
+    ),
+  );
+  if (!earlier?.left || !latest) return cards;
+  const before = `last stay ended ${when(earlier.left)} (${earlier.outcome})`;
+  return [...cards, h("p", {}, dotted(`Stay ${chart.stays.length}, from ${when(latest.arrived)}`, before))];
+}
