@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/service/patientlist"
 	"lifeboat/internal/service/rescue"
+	"lifeboat/internal/service/sheet"
 )
 
 type importOptions struct {
@@ -25,6 +26,7 @@ type importOptions struct {
 	asNew        bool
 	dryRun       bool
 	dates        string
+	answers      []string
 }
 
 func newImportCommand() *cobra.Command {
@@ -46,13 +48,19 @@ func newImportCommand() *cobra.Command {
 			if isExport(file.Name(), start) {
 				return importEvents(cmd, file, o)
 			}
-			return importPatients(cmd, o.dir, start, patientlist.Request{Dates: patientlist.DateOrder(o.dates), DryRun: o.dryRun, Patience: o.wait})
+			answers, err := sheet.ParseAnswers(o.answers)
+			if err != nil {
+				return err
+			}
+			request := patientlist.Request{Dates: patientlist.DateOrder(o.dates), Answers: answers, DryRun: o.dryRun, Patience: o.wait}
+			return importPatients(cmd, o.dir, start, request)
 		},
 	}
 	serverDataFlag(cmd, &o.dir)
 	flags := cmd.Flags()
 	flags.BoolVar(&o.dryRun, "dry-run", false, "show what is understood of the file, and write nothing")
 	flags.StringVar(&o.dates, "dates", "", "day-first or month-first, for a list whose dates could be read either way")
+	flags.StringArrayVar(&o.answers, "answer", nil, "answer a question about a list, or say what a column means, as `ID=CHOICE`, such as column-3=ward")
 	flags.DurationVar(&o.wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
 	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
 	flags.BoolVar(&o.asNew, "as-new", false, "take this site's own records of lost pages, at new positions; the gap stays")

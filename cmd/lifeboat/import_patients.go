@@ -51,9 +51,9 @@ func importPatients(cmd *cobra.Command, dir string, file io.Reader, request pati
 
 func printList(w io.Writer, list patientlist.List) error {
 	t := newTable(w)
-	t.row("Column (line %d)\tRead as", list.HeadingLine)
-	for _, column := range list.Columns {
-		t.row("%s\t%s", column.Heading, cmp.Or(column.Meaning, "(not known)"))
+	t.row("Column\tHeading (line %d)\tRead as", list.HeadingLine)
+	for i, column := range list.Columns {
+		t.row("%d\t%s\t%s", i+1, column.Heading, cmp.Or(column.Meaning, "(not known)"))
 	}
 	t.row("\nLine\tWristband\tState\tUnderstood")
 	for _, p := range list.Patients {
@@ -67,6 +67,14 @@ func printList(w io.Writer, list patientlist.List) error {
 	for _, note := range list.Notes {
 		t.row("%s", note)
 	}
+	if slices.ContainsFunc(list.Columns, func(c patientlist.Column) bool { return c.Meaning == "" && c.Heading != "" }) {
+		t.row("To say what column N means, add --answer column-N=CHOICE. The choices are %s.", strings.Join(patientlist.ColumnChoices, ", "))
+	}
+	for _, q := range list.Questions {
+		if q.Answer != "" {
+			t.row("%s Answered: %s.", q.Text, q.Answer)
+		}
+	}
 	return t.Flush()
 }
 
@@ -77,6 +85,11 @@ func unfinished(result patientlist.Result) error {
 	for _, p := range result.Patients {
 		if p.State == patientlist.Refused && len(todo) < mostNamed {
 			todo = append(todo, fmt.Sprintf("line %d: %s", p.Line, p.Problem))
+		}
+	}
+	for _, q := range result.Questions {
+		if q.Answer == "" {
+			todo = append(todo, fmt.Sprintf("%s\n    Add --answer %s=CHOICE, with one of: %s", q.Text, q.ID, strings.Join(q.Choices, ", ")))
 		}
 	}
 	if result.AmbiguousDates {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -65,4 +66,26 @@ func TestTheDailyReportHasTheSitesDayAndItemsAndItsStanding(t *testing.T) {
 	first.stop()
 	refused(t, "--partial", report...)
 	prints(t, "rebuilding; phones not heard: 3; counts may be too low", append(report, "--partial")...)
+}
+
+func TestAListsOwnWordsAreConfirmedAndItsDatesFollowTheZone(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	site.enrol(first, "amal", "bea", "chen")
+	day := time.Now().AddDate(0, 0, -3).Format(time.DateOnly)
+	list := site.save("list.csv", "ID,Age,Sex,Came,Pregnant,Status\nP-1,25,f,"+day+",Yes,Admitted; DOA 03/01\n")
+	bringIn := []string{"import", "--data", first.dir, list, "--answer", "column-4=arrived"}
+
+	_, said, err := try(bringIn...)
+	asked := regexp.MustCompile(`--answer (\S+)=CHOICE, with one of: in-care, left`).FindStringSubmatch(said)
+	if err == nil || asked == nil {
+		t.Fatalf("the import ended in %v, and said %q", err, said)
+	}
+	prints(t, "Imported: 1.", append(bringIn, "--answer", asked[1]+"=in-care")...)
+
+	for _, zone := range []string{"America/Lima", "Pacific/Auckland"} {
+		run(t, "setting", "zone", "--data", first.dir, zone)
+		prints(t, "3,Pregnant,0,0,0,1,0,0,1,", "report", "--data", first.dir, "--day", day, "--format", "csv")
+		prints(t, "Imported: 0. Here already: 1.", append(bringIn, "--answer", asked[1]+"=in-care")...)
+	}
 }

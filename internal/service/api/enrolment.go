@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/enrolment"
+	"lifeboat/internal/service/sheet"
 )
 
 // longestList leaves room for columns that are of no use here.
@@ -17,7 +18,11 @@ func readList(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	list, err := enrolment.Read(text)
+	answers, err := sheet.ParseAnswers(r.URL.Query()["answer"])
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	list, err := enrolment.Read(text, answers)
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}

@@ -355,6 +355,8 @@ paths:
       operationId: readEnrolmentList
       summary: Say how a list of phones is understood, and make nothing
       x-role: operator
+      parameters:
+        - { name: answer, in: query, description: "Each is ID=CHOICE, and answers one of the list's questions.", schema: { type: array, items: { type: string } } }
       requestBody:
         required: true
         content: { text/plain: { schema: { type: string } } }
@@ -388,6 +390,7 @@ paths:
       parameters:
         - { name: dry_run, in: query, description: "Say how it is understood, and write nothing.", schema: { type: boolean } }
         - { name: dates, in: query, schema: { type: string, enum: [day-first, month-first] } }
+        - { name: answer, in: query, description: "Each is ID=CHOICE, and answers one of the list's questions.", schema: { type: array, items: { type: string } } }
       requestBody:
         required: true
         content: { text/csv: { schema: { type: string } } }
@@ -1111,6 +1114,12 @@ components:
           type: array
           items: { type: object, properties: { heading: { type: string }, meaning: { type: string } } }
         notes: { $ref: "#/components/schemas/Texts" }
+        questions:
+          type: array
+          items:
+            type: object
+            required: [id, text, choices]
+            properties: { id: { type: string }, text: { type: string }, choices: { $ref: "#/components/schemas/Texts" }, answer: { type: string } }
         ambiguous_dates: { type: boolean }
         unsafe: { type: integer }
         closed: { type: boolean }

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/patientlist"
+	"lifeboat/internal/service/sheet"
 )
 
 // importPatients says what it understands of a list of patients and, unless ?dry_run is given, registers the new ones.
@@ -22,9 +23,13 @@ func (a *api) importPatients(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	answers, err := sheet.ParseAnswers(r.URL.Query()["answer"])
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
 	dates := patientlist.DateOrder(r.URL.Query().Get("dates"))
 	result, err := patientlist.Import(r.Context(), a.host, patientlist.Request{
-		Text: text, Dates: dates, DryRun: dryRun, Patience: a.waits.safe, By: by,
+		Text: text, Dates: dates, Answers: answers, DryRun: dryRun, Patience: a.waits.safe, By: by,
 	})
 	switch {
 	case errors.As(err, new(patientlist.Unreadable)):

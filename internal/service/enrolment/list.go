@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"lifeboat/internal/service/sheet"
 )
 
 // MostPhones is the longest list.
@@ -15,6 +17,8 @@ const MostPhones = 500
 type List struct {
 	Phones []Phone  `json:"phones"`
 	Notes  []string `json:"notes"` // what was left out, or guessed
+	// Questions is what the operator must say, or has said. While any is open, no slip can be made.
+	Questions []sheet.Question `json:"questions"`
 }
 
 // A Phone is one slip to be made.
@@ -30,28 +34,39 @@ type Phone struct {
 var series = regexp.MustCompile(`^(.* )(\d{1,6})[-–](\d{1,6})$`)
 
 // Read understands a list. It fails only if none of it can be used.
-func Read(text []byte) (List, error) {
-	rows, err := readRows(text)
+func Read(text []byte, answers sheet.Answers) (List, error) {
+	interview := sheet.NewInterview(answers)
+	rows, err := readRows(text, interview)
 	if err != nil {
 		return List{}, err
 	}
-	layout := findLayout(rows)
-	list := List{Notes: append([]string{}, layout.notes...)}
-	for _, r := range layout.body(rows) {
-		if err := layout.checkOneTable(r); err != nil {
-			return List{}, err
-		}
-		for _, phone := range expand(layout.phoneIn(r)) {
-			list.add(phone)
-		}
-		if len(list.Phones) > MostPhones {
-			break
-		}
+	tables := splitTables(rows, interview)
+	list := List{Phones: []Phone{}, Notes: append([]string{}, interview.Notes()...), Questions: interview.Questions()}
+	for _, table := range tables {
+		list.addTable(table)
 	}
-	if len(list.Phones) == 0 || len(list.Phones) > MostPhones {
+	if len(list.Phones) == 0 && !interview.Waiting() || len(list.Phones) > MostPhones {
 		return List{}, fmt.Errorf("list 1 to %d phones", MostPhones)
 	}
-	return list, nil
+	if interview.Waiting() {
+		for i := range list.Phones {
+			list.Phones[i].Problem = "This waits for an answer."
+		}
+	}
+	return list, interview.Err()
+}
+
+func (l *List) addTable(rows []sheet.Row) {
+	layout := findLayout(rows)
+	l.Notes = append(l.Notes, layout.notes...)
+	for _, r := range layout.body(rows) {
+		if len(l.Phones) > MostPhones {
+			return
+		}
+		for _, phone := range expand(layout.phoneIn(r)) {
+			l.add(phone)
+		}
+	}
 }
 
 func (l *List) add(phone Phone) {

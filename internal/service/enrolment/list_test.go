@@ -7,12 +7,14 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/enrolment"
+	"lifeboat/internal/service/sheet"
 )
 
-func read(text string) string {
-	list, err := enrolment.Read([]byte(text))
+func read(text string) string { return readWith(text, nil) }
+
+func readWith(text string, answers sheet.Answers) string {
+	list, err := enrolment.Read([]byte(text), answers)
 	if err != nil {
 		return err.Error()
 	}
@@ -64,40 +66,11 @@ func TestWhatIsDoubtfulIsNamedAndStopsNothingElse(t *testing.T) {
 }
 
 func TestALineDoesNotMakeAPhoneOfTwoPeopleOrOfADittoMark(t *testing.T) {
-	const two = "line 2 has names in columns 1 and 3, as if two tables stood side by side; put one under the other"
 	const ditto = " This line has a mark or word that stands for the cell above. Write that out."
 	for text, want := range map[string]string{
-		"Name,Ward,Name,Ward\nLu,A,Mo,B\nNa,A,,":             two,
-		"First name,Surname,First name,Surname\nLu,Li,Mo,Ma": two,
-		"Name,Name,Ward\nLu,Li,A":                            "Lu Li@A",
-		"Ian,A\nJo,\"\"\"\"\nKim,ditto\n〃,B":                 `Ian@A / Jo@"` + ditto + " / Kim@ditto" + ditto + " / 〃@B" + ditto,
-		"First name,Surname,Ward,Role\nLu,Idem,A,ditto":      "Lu Idem@A",
-	} {
-		if got := read(text); got != want {
-			t.Errorf("%q: got %s", text, got)
-		}
-	}
-}
-
-func TestTablesSideBySideAreRefusedHoweverTheirNamesAreHeaded(t *testing.T) {
-	for _, headings := range []string{
-		"Staff,Ward,Staff,Ward", "Phone,Ward,Phone,Ward", "Name,Ward,Full name,Ward", "Name,Ward,Name:,Ward:",
-		"Employee,Ward,Employee,Ward", "Ward,Device,Ward,Device", "Staff,Ward,Name,Ward", "Name,Ward,Staff,Ward",
-	} {
-		if got := read(headings + "\nLu,A,Mo,B"); !strings.Contains(got, "side by side") {
-			t.Errorf("%s: got %s", headings, got)
-		}
-	}
-	for text, want := range map[string]string{
-		"Staff,Ward,Staff,Ward\nLu,A,,":                  "Lu@A",
-		"Staff,Ward,Phone,Department\nLu,A,555,Surgery":  "Lu@A",
-		"Phone,Ward,Phone\nred,A,555":                    "red@A",
-		"Name,Ward,Phone,Ward\nLu,A,555,A":               "Lu@A",
-		"Name,Ward,Staff,Ward\nLu,A,nurse,A":             "Lu@A",
-		"First name,Ward,Surname,Ward\nLu,A,Li,A":        "Lu Li@A",
-		"Name,Ward,Ward,Staff\nLu,A,North,nurse":         "Lu@A",
-		"Name,Ward,الاسم,القسم\nLu,A,لو,أ":               "Lu لو@A",
-		"Staff,Department,Name,Unit\nnurse,Surgery,Lu,3": "Lu@Surgery",
+		"Name,Name,Ward\nLu,Li,A":                       "Lu Li@A",
+		"Ian,A\nJo,\"\"\"\"\nKim,ditto\n〃,B":            `Ian@A / Jo@"` + ditto + " / Kim@ditto" + ditto + " / 〃@B" + ditto,
+		"First name,Surname,Ward,Role\nLu,Idem,A,ditto": "Lu Idem@A",
 	} {
 		if got := read(text); got != want {
 			t.Errorf("%q: got %s", text, got)
@@ -106,10 +79,45 @@ func TestTablesSideBySideAreRefusedHoweverTheirNamesAreHeaded(t *testing.T) {
 }
 
 func TestOneTableOfStaffIsToldFromTwo(t *testing.T) {
-	for text, two := range map[string]bool{"Name,Ward,Phone,Ward\nLu,ICU,0771 234567,icu": false, "Name,Ward,Staff,Ward\nLu,A,Mo,A": true} {
-		t.Run(text, func(t *testing.T) {
-			got := read(text)
-			knownbug.Expect(t, "N484", strings.Contains(got, "side by side") == two, "the list gives %s", got)
-		})
+	type story struct{ text, answer, want string }
+	stories := []story{
+		{"Name,Ward,Name,Ward\nLu,A,Mo,B\nNa,A,,", "two-tables", "Lu@A / Na@A / Mo@B"},
+		{"First name,Surname,First name,Surname\nLu,Li,Mo,Ma", "two-tables", "Lu Li@ / Mo Ma@"},
+		{"Ward,Device,Ward,Device\nA,Lu,B,Mo", "two-tables", "Lu@A / Mo@B"},
+		{"Name,Ward,Staff,Ward\nLu,A,Mo,A", "two-tables", "Lu@A / Mo@A"},
+		{"Name,Ward,Staff,Ward\nLu,A,nurse,A", "one-table", "Lu@A"},
+		{"Name,Ward,Phone,Ward\nLu,ICU,0771 234567,icu", "one-table", "Lu@ICU"},
+		{"Name,Ward,Phone,Ward\nLu,A,555,A", "one-table", "Lu@A"},
+		{"First name,Ward,Surname,Ward\nLu,A,Li,A", "one-table", "Lu Li@A"},
+	}
+	for _, headings := range []string{
+		"Staff,Ward,Staff,Ward", "Phone,Ward,Phone,Ward", "Name,Ward,Full name,Ward", "Name,Ward,Name:,Ward:",
+		"Employee,Ward,Employee,Ward", "Staff,Ward,Name,Ward", "Name,Ward,Staff,Ward",
+	} {
+		stories = append(stories, story{headings + "\nLu,A,Mo,B", "two-tables", "Lu@A / Mo@B"})
+	}
+	for _, s := range stories {
+		if got := read(s.text); strings.Count(got, "waits for an answer") != strings.Count(got, "@") {
+			t.Errorf("with no answer, %q gives %s", s.text, got)
+		}
+		if got := readWith(s.text, sheet.Answers{"table-3": s.answer}); got != s.want {
+			t.Errorf("as %s, %q gives %s", s.answer, s.text, got)
+		}
+	}
+	const three = "Name,Ward,,Name,Ward,,Name,Ward\nLu,A,,Mo,B,,Na,C"
+	if got := readWith(three, sheet.Answers{"table-4": "two-tables", "table-7": "two-tables"}); got != "Lu@A / Mo@B / Na@C" {
+		t.Errorf("three tables give %s", got)
+	}
+	for text, want := range map[string]string{
+		"Staff,Ward,Staff,Ward\nLu,A,,":                  "Lu@A",
+		"Staff,Ward,Phone,Department\nLu,A,555,Surgery":  "Lu@A",
+		"Phone,Ward,Phone\nred,A,555":                    "red@A",
+		"Name,Ward,Ward,Staff\nLu,A,North,nurse":         "Lu@A",
+		"Name,Ward,الاسم,القسم\nLu,A,لو,أ":               "Lu لو@A",
+		"Staff,Department,Name,Unit\nnurse,Surgery,Lu,3": "Lu@Surgery",
+	} {
+		if got := read(text); got != want {
+			t.Errorf("%q: got %s", text, got)
+		}
 	}
 }

@@ -9,12 +9,12 @@ import (
 
 var quoted = regexp.MustCompile(`"[^"\n]*"`)
 
-func readRows(data []byte) ([]sheet.Row, error) {
+func readRows(data []byte, interview *sheet.Interview) ([]sheet.Row, error) {
 	text, err := sheet.Text(data)
 	if err != nil {
 		return nil, err
 	}
-	return sheet.Rows(text, separatorOf(text))
+	return sheet.Rows(text, separatorOf(text), interview)
 }
 
 // separatorOf picks the separator that is on the most lines. A name may have a comma, but seldom a semicolon and

@@ -50,6 +50,8 @@ func readAllergy(heading, cell string) (meaning, value string) {
 		return note, whole
 	case yes && !slices.ContainsFunc(named, func(word string) bool { return slices.Contains(aboutAllergies, words.Fold(word)) }):
 		return allergies, strings.Join(named, " ")
+	case !yes && !allergyHeading.MatchString(words.Fold(heading)): // the operator has said that this column has allergies
+		return allergies, cell
 	}
 	return allergies, whole
 }

@@ -1,6 +1,7 @@
 package patientlist
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -9,17 +10,17 @@ import (
 func readAs(t *testing.T, lists map[string]string) {
 	t.Helper()
 	for text, want := range lists {
-		got := strings.Split(understood(text, ""), "\n")
-		lines := strings.Split(want, "\n")
-		same := len(got) == len(lines)
-		for i := 0; same && i < len(lines); i++ {
-			start, open := strings.CutSuffix(lines[i], "…")
-			same = got[i] == lines[i] || open && strings.HasPrefix(got[i], start)
-		}
-		if !same {
-			t.Errorf("%q is read as\n%s\nwant\n%s", text, strings.Join(got, "\n"), want)
+		if got := understood(text, ""); !fits(got, want) {
+			t.Errorf("%q is read as\n%s\nwant\n%s", text, got, want)
 		}
 	}
+}
+
+func fits(got, want string) bool {
+	return slices.EqualFunc(strings.Split(got, "\n"), strings.Split(want, "\n"), func(got, want string) bool {
+		start, open := strings.CutSuffix(want, "…")
+		return got == want || open && strings.HasPrefix(got, start)
+	})
 }
 
 func TestAnAllergysHeadingKeepsItsMeaning(t *testing.T) {
@@ -81,7 +82,7 @@ func TestASpreadsheetsOwnCellsAreNotTakenAtFaceValue(t *testing.T) {
 
 func TestOnlyAPatientInCareIsBroughtIn(t *testing.T) {
 	readAs(t, map[string]string{
-		"ID,Outcome\n1,Inpatient\n2,better": "1\n" + `line 3: Outcome: "better" is not understood…`,
+		"ID,Outcome\n1,Inpatient\n2,better": "1\n" + `line 3: Outcome: "better" needs an answer…`,
 		"ID,Died\n1,no\n2,yes":              "1\n" + `line 3: Died: "yes" says that this patient has left…`,
 		"ID,Status\n1,stable\n2,Deceased":   "1 note=Status: stable\nline 3: Status…",
 		"ID,Name,Outcome\n1,Li,\n1,Li,died": "line 2: Line 3 has this wristband too…\nline 3: Outcome…",

@@ -26,7 +26,12 @@ const (
 	triage     = "triage"
 	arrived    = "arrived"
 	outcome    = "outcome"
+	status     = "status"
+	pregnant   = "pregnant"
 	note       = "note"
+	// Only the operator gives these two. A column of text is kept in the note, under its heading, and raises no question.
+	plainText = "text"
+	ignored   = "ignore"
 )
 
 // meanings has each one's headings, the likeliest first, without case, accents, spaces or punctuation.
@@ -49,11 +54,18 @@ var meanings = []struct{ meaning, headings string }{
 	{arrived, "arrived arrival arrivaldate dateofarrival admitted admission admissiondate dateofadmission"},
 	{outcome, "outcome discharged datedischarged datedied dischargedate dateofdischarge disposition died dead deceased death dateofdeath deathdate " +
 		"deces decede fallecido"},
+	{status, "status patientstatus vitalstatus currentstatus finalstatus statut estado"},
 	{note, "note notes comment comments remarks"},
 }
 
 // several are the meanings that more than one column can have.
-var several = []string{name, allergies, outcome, note}
+var several = []string{name, allergies, outcome, status, pregnant, note, plainText, ignored}
+
+// ColumnChoices is what the operator may say that a column means, by answering "column-N". Columns count from 1.
+var ColumnChoices = []string{
+	wristband, name, "alias", sex, age, ageMonths, ageUnit, born, bloodGroup, allergies, "complaint", triage, "ward", "bed",
+	arrived, outcome, status, pregnant, note, plainText, ignored,
+}
 
 // A Column says how one column was understood.
 type Column struct {
@@ -63,6 +75,19 @@ type Column struct {
 
 	order DateOrder // if the heading states one, as "Born (dd/mm/yyyy)" does
 	plain string    // as plainHeading gives it
+
+	number                      int    // counting from 1
+	chosen                      bool   // the operator has given its meaning
+	subject                     string // what its heading asks about, as withoutForm gives it
+	ofDate, ofLeaving, ofStatus bool   // whether its heading speaks of a date, of leaving, or of some status
+}
+
+// labelled is a cell as it is kept in a note.
+func (c Column) labelled(cell string) string {
+	if c.Heading == "" {
+		return cell
+	}
+	return c.Heading + ": " + cell
 }
 
 // titleRows is how many rows may come before the headings.
@@ -80,16 +105,18 @@ type table struct {
 	// foreign has, by its line, each row that is under other headings, and their line.
 	foreign   map[int]int
 	separator rune
+	interview *sheet.Interview
 }
 
 // findTable takes the separator and the row that give the most known headings.
-func findTable(text string) (best table, _ error) {
+func findTable(text string, answers sheet.Answers) (best table, _ error) {
 	most := 0
 	var failure error
 	var failures []error
 	readable := false // by a separator that the text has
 	for _, separator := range sheet.Separators {
-		rows, err := sheet.Rows(text, separator)
+		interview := sheet.NewInterview(answers)
+		rows, err := sheet.Rows(text, separator, interview)
 		switch used := strings.ContainsRune(text, separator); {
 		case err == nil:
 			readable = readable || used
@@ -104,11 +131,12 @@ func findTable(text string) (best table, _ error) {
 			}
 			if score > most {
 				most = score
-				best = table{heading: row, columns: columns, rows: rows, separator: separator}
+				best = table{heading: row, columns: columns, rows: rows, separator: separator, interview: interview}
 				failure = err
 			}
 		}
 	}
+	best.takeChosenColumns()
 	switch {
 	case failure != nil:
 		return best, failure
@@ -126,6 +154,25 @@ func findTable(text string) (best table, _ error) {
 	best.sortOutRows()
 	best.readOtherHeadings()
 	return best, best.checkOneTable()
+}
+
+// takeChosenColumns gives columns the meanings that the operator has chosen. Any other column that had such a meaning
+// loses it, unless several columns can share it.
+func (t *table) takeChosenColumns() {
+	for i := range t.columns {
+		column := &t.columns[i]
+		column.number = i + 1
+		choice := t.interview.Choice(fmt.Sprintf("column-%d", column.number), ColumnChoices)
+		if choice == "" {
+			continue
+		}
+		if !slices.Contains(several, choice) {
+			for _, other := range t.columnsOf(choice) {
+				t.columns[other].Meaning, t.columns[other].chosen = plainText, true
+			}
+		}
+		column.Meaning, column.chosen = choice, true
+	}
 }
 
 // sortOutRows leaves out the titles and the headings, which a printed list repeats on each page. It marks the rows of
@@ -211,18 +258,20 @@ func plainHeading(cell string) (string, DateOrder) {
 // readOtherHeadings goes by the words of a heading, for the columns that would give a wrong chart if kept as notes.
 // It waits until the table is found, since a patient's row may have such words too.
 func (t *table) readOtherHeadings() {
-	for i, column := range t.columns {
-		rest, ofDate := withoutForm(column.Heading)
-		switch {
-		case column.Meaning != "" && column.plain != "unit":
+	for i := range t.columns {
+		t.columns[i].noteTopic()
+		switch column := t.columns[i]; {
+		case column.chosen, column.Meaning != "" && column.plain != "unit":
 		case len(t.columnsOf(age)) > 0 && len(t.columnsOf(ageUnit)) == 0 && t.isAgeUnit(i):
 			t.columns[i].Meaning = ageUnit
 			if column.Meaning != "" { // it was taken for the ward, which another column may be
 				t.chooseWard(i)
 			}
-		case isOutcomeHeading(column.Heading):
+		case outcomeHeading.MatchString(column.subject) || column.ofDate && column.subject == "discharge":
 			t.columns[i].Meaning = outcome
-		case ofDate && arrivalHeading.MatchString(rest) && len(t.columnsOf(arrived)) == 0:
+		case speaksOfPregnancy.MatchString(column.subject):
+			t.columns[i].Meaning = pregnant
+		case column.ofDate && arrivalHeading.MatchString(column.subject) && len(t.columnsOf(arrived)) == 0:
 			t.columns[i].Meaning = arrived
 		}
 	}
@@ -236,6 +285,8 @@ func (t *table) chooseWard(without int) {
 		t.columns[i].Meaning = "ward"
 	}
 }
+
+var outcomeHeading = regexp.MustCompile(`^((final )?outcome|disposition|discharged|died|dead|death|deceased|deces|sorti|sortie|alta|egreso|fallecido)$`)
 
 var arrivalHeading = regexp.MustCompile(`^(arrived|arrival|admitted|admission|admit|arrivee|entree|admision|ingreso|llegada)$`)
 

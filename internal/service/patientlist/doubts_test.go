@@ -1,10 +1,7 @@
 package patientlist
 
 import (
-	"strings"
 	"testing"
-
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestARowDoesNotMakeOnePatientOfTwo(t *testing.T) {
@@ -48,25 +45,7 @@ func TestThoseWhoHaveLeftAreKnownUnderAnyUsualHeading(t *testing.T) {
 	for _, heading := range []string{"Date d'admission", "Fecha de ingreso", "Admitted on", "Admission date/time"} {
 		lists["ID,"+heading+"\n1,2026-03-09"] = "1 arrived=2026-03-09T00:00:00+03:00"
 	}
-	readAs(t, lists)
-}
-
-func TestAStrayQuotationMarkTakesInNoRows(t *testing.T) {
-	const stray = "line 2 has a quotation mark that takes in the rows down to line …"
-	readAs(t, map[string]string{
-		"ID\tNotes\tAllergies\n1\t\"numb\tegg\n2\tok\tlatex\n3\tcut of 5\"\tnone": stray,
-		"ID,Notes,Allergies\n1,\"numb,egg\n2,cut of 5\",none":                     stray,
-		"ID, Notes, Allergies\nP-1, \"numb, egg\nP-2, ok, 5\"":                    stray,
-		"Name;ID;Notes\nAda;1;\"numb\nBo;2;cut of 5\"":                            stray,
-		"ID,Notes,Allergies,Ward\n1,\"numb\n2,cut of 5\"":                         stray,
-		"ID,Notes,Allergies\n1,\"hot, weak\nseen, treated\",egg":                  "1 allergies=egg note=hot, weak seen, treated",
-		"ID,Name,Notes\n1,Li,\"fluids\n1,000 ml\"":                                "1 name=Li note=fluids 1,000 ml",
-		"ID,Name,Notes\n1,Li,\"Kisa\n12,Mill road\"":                              "1 name=Li note=Kisa 12,Mill road",
-		"Name, ID, Notes\nAda, 1, \"numb\nBo, 2, cut of 5\"":                      stray,
-		"Name,ID,Notes,Ward\nAda,1,\"numb\nBo,2,cut of 5\"":                       stray,
-		"ID,Notes,Ward,Bed\n1,\"hot\nweak,pale\",A,2":                             "1 bed=2 note=hot weak,pale ward=A",
-		"ID\tNotes\n1\t\"hot\nweak\"":                                             "1 note=hot weak",
-	})
+	readOnceAnswered(t, lists)
 }
 
 func TestADittoMarkIsNoValue(t *testing.T) {
@@ -93,15 +72,9 @@ func TestAnAgeIsReadWithItsUnitAndItsBirth(t *testing.T) {
 		"ID,Age,Years/months\n1,6,months":                       "1 age=6 months",
 		"ID,Age,Unit\n1,6,A\n2,7,D":                             "1 age=6 ward=A\n2 age=7 ward=D",
 		"ID,Age,Ill for\n1,30,days":                             "1 age=30 note=Ill for: days",
-		"ID,Age,Pregnant\n1,30,Y":                               "1 age=30 note=Pregnant: Y",
+		"ID,Age,Pregnant\n1,30,Y":                               "1 age=30 note=Pregnant: Y pregnant=yes",
 		"ID,Age,Name,Unit\n1,6,Li,months":                       `line 2: Unit: "months" is not a ward…`,
 		"ID,DOB\n1,1899-12-30\n2,1900-01-01":                    "line 2: DOB: nobody…\nline 3: DOB: nobody…",
 		"ID,Age,DOB\n1,2,1970-01-01\n2,6,2025-09-01\n3,40,1980": "line 2: Its age, 2, does not fit…\nline 3: Its age…\n3 age=40 born=1980",
 	})
-}
-
-func TestAStrayQuotationMarkInAShortRowTakesInNoRow(t *testing.T) {
-	got := understood("Name,ID,Notes,Ward\nAda,1,\"numb\nBo,2,cut of 5\",A", "")
-	kept := strings.Contains(got, "quotation mark") || strings.Contains(got, "name=Bo")
-	knownbug.Expect(t, "N335", kept, "two rows are read as %q", got)
 }

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/sheet"
 )
 
 const (
@@ -35,9 +36,10 @@ type Unreadable struct{ error }
 
 // A Request is a list, and what to do with it.
 type Request struct {
-	Text   []byte
-	Dates  DateOrder
-	DryRun bool
+	Text    []byte
+	Dates   DateOrder
+	Answers sheet.Answers
+	DryRun  bool
 	// By is the hash of the token that brought the list, or zero for a command at the server.
 	By event.Hash
 	// Patience is how long to wait for one more record to become safe, or for a rebuild to end.
@@ -54,18 +56,18 @@ type Result struct {
 // Import registers the patients of a list who are new to the site. A record's id comes from its contents alone, so
 // a row is one event however often it is brought in, even by servers that know nothing of each other.
 func Import(ctx context.Context, backend cases.Backend, request Request) (result Result, err error) {
-	var closed bool
-	if err := backend.Do(ctx, func(s *server.Server) { closed = s.Roster().Closed() }); err != nil {
-		return result, err
-	}
-	if closed {
-		return result, ErrClosed
-	}
 	view, err := lookAfterRebuild(ctx, backend, min(request.Patience, longestRebuildWait))
 	if err != nil {
 		return result, err
 	}
-	result.List, err = Read(request.Text, request.Dates, view.Now)
+	var site Site
+	if err := backend.Do(ctx, func(s *server.Server) { site = siteOf(s) }); err != nil {
+		return result, err
+	}
+	if site.Closed {
+		return result, ErrClosed
+	}
+	result.List, err = Read(request.Text, request.Dates, request.Answers, site)
 	if err != nil {
 		return result, Unreadable{err}
 	}

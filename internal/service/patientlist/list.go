@@ -2,6 +2,9 @@
 //
 // Read says what it understood, and touches nothing. Import compares that with the site's charts, and registers those
 // who are new. A row is written exactly as it was understood or not at all, and a bad row stops no other.
+//
+// Plain values are read as they stand. Any other value that could put a patient on a board wrongly, or miscount them,
+// becomes a question, and its rows are refused until the operator has answered. The operator may also say what any column means.
 package patientlist
 
 import (
@@ -10,7 +13,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/service/sheet"
@@ -27,6 +29,8 @@ type List struct {
 	HeadingLine int      `json:"heading_line"`
 	Columns     []Column `json:"columns"`
 	Notes       []string `json:"notes"` // what was left out, or concluded
+	// Questions is what the operator must say, or has said, before some rows can be read.
+	Questions []sheet.Question `json:"questions"`
 	// AmbiguousDates says that some rows are refused only because no DateOrder is known.
 	AmbiguousDates bool      `json:"ambiguous_dates"`
 	Patients       []Patient `json:"patients"`
@@ -52,9 +56,10 @@ type Patient struct {
 	State   State             `json:"state"`
 	Problem string            `json:"problem,omitempty"` // why it is refused
 
-	cell    string   // its wristband, as the list has it
-	twin    *Patient // the earlier row that it repeats
-	written bool     // an earlier import stamped all that it may, though the history may lack the bodies
+	cell          string   // its wristband, as the list has it
+	pregnancyItem string   // the daily report's tick, if the row says that the patient is pregnant
+	twin          *Patient // the earlier row that it repeats
+	written       bool     // an earlier import stamped all that it may, though the history may lack the bodies
 }
 
 func (p *Patient) refuse(format string, args ...any) {
@@ -83,8 +88,8 @@ func (l List) inState(state State) (rows []*Patient) {
 
 func lineError(line int, text string) error { return fmt.Errorf("line %d: %s", line, text) }
 
-// Read understands a list, at a time in the site's zone. It fails only if none of it can be used.
-func Read(data []byte, order DateOrder, now time.Time) (List, error) {
+// Read understands a list, with the answers that the operator has given so far. It fails only if none of it can be used.
+func Read(data []byte, order DateOrder, answers sheet.Answers, site Site) (List, error) {
 	if !slices.Contains([]DateOrder{"", DayFirst, MonthFirst}, order) {
 		return List{}, fmt.Errorf("dates are %s or %s, not %q", DayFirst, MonthFirst, order)
 	}
@@ -95,28 +100,37 @@ func Read(data []byte, order DateOrder, now time.Time) (List, error) {
 	if err != nil {
 		return List{}, err
 	}
-	t, err := findTable(text)
+	t, err := findTable(text, answers)
 	switch {
 	case err != nil:
 		return List{}, err
-	case len(t.rows) == 0:
+	case len(t.rows) == 0 && !t.interview.Waiting():
 		return List{}, errors.New("the list has headings, and no patients under them")
 	case len(t.rows) > MostPatients:
 		return List{}, fmt.Errorf("a list may have at most %d patients, and this has %d; split it", MostPatients, len(t.rows))
 	}
-	shown := t.orderShown(now)
-	reader := rowReader{table: t, order: cmp.Or(order, shown), now: now, sexes: countSexes(t.cellsOf(sex)), rivals: t.rivals()}
-	list := List{HeadingLine: t.heading.Line, Columns: t.columns, Notes: t.notes()}
+	shown := t.orderShown(site.Now)
+	reader := rowReader{table: t, order: cmp.Or(order, shown), site: site, sexes: countSexes(t.cellsOf(sex)), rivals: t.rivals()}
+	list := List{HeadingLine: t.heading.Line, Columns: t.columns, Notes: t.notes(), Patients: []Patient{}}
 	if order == "" && shown != "" {
 		list.Notes = append(list.Notes, fmt.Sprintf("Dates are read %s, as some of them can only be.", shown))
 	}
+	if site.NoZone && len(t.columnsOf(arrived)) > 0 {
+		list.Notes = append(list.Notes, "The site has no time zone yet. Dates of arrival will be read in the zone that it is given.")
+	}
+	rowsInDoubt := t.interview.Waiting()
 	for _, row := range t.rows {
 		patient, ambiguous := reader.read(row)
+		if rowsInDoubt {
+			patient.refuse("It waits for an answer about a quotation mark, which may hide some rows.")
+		}
 		list.Patients = append(list.Patients, patient)
 		list.AmbiguousDates = list.AmbiguousDates || ambiguous
 	}
 	list.refuseRepeats()
-	return list, nil
+	list.Questions = t.interview.Questions()
+	list.Notes = append(list.Notes, t.interview.Notes()...)
+	return list, t.interview.Err()
 }
 
 // proves reports whether some cells are enough to settle how others are read. One odd cell, which may be a slip,

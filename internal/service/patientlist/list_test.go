@@ -15,7 +15,10 @@ var now = time.Date(2026, time.March, 10, 12, 0, 0, 0, time.FixedZone("site", 3*
 
 // understood puts a list in a line for each row, or gives its error.
 func understood(text string, order DateOrder) string {
-	list, err := Read([]byte(text), order, now)
+	return describe(Read([]byte(text), order, nil, Site{Now: now}))
+}
+
+func describe(list List, err error) string {
 	if err != nil {
 		return err.Error()
 	}
@@ -108,7 +111,7 @@ func TestWhatCannotBeUsedIsNamed(t *testing.T) {
 			t.Errorf("%.60q: got %q, want %q", text, got, want)
 		}
 	}
-	list, _ := Read([]byte("Title\nID,Village\n1,Kisa"), "", now)
+	list, _ := Read([]byte("Title\nID,Village\n1,Kisa"), "", nil, Site{Now: now})
 	if got := strings.Join(list.Notes, " "); !strings.Contains(got, `Line 2: column 2, "Village", is not known`) {
 		t.Errorf("the notes are %q", got)
 	}

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
@@ -42,7 +41,7 @@ var triageCategories = map[string]string{
 type rowReader struct {
 	table
 	order  DateOrder
-	now    time.Time
+	site   Site
 	sexes  sexWords
 	rivals [][2]int
 }
@@ -60,10 +59,16 @@ func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
 	}
 	for i, column := range r.columns {
 		cell := cellText(row, i)
-		if cell == "" || column.Meaning == wristband || column.Meaning == ageUnit {
+		if cell == "" || column.Meaning == wristband || column.Meaning == ageUnit || column.Meaning == ignored {
 			continue
 		}
+		if lines := row.Lines[i]; column.Meaning == allergies && len(lines) > 1 && namesAnAllergy(cell) {
+			cell = strings.Join(lines, "; ") // or "sulfa" over "latex" would be one substance
+		}
 		meaning, value, err := r.readCell(row, column, cell)
+		if err == nil && column.Meaning == pregnant {
+			err = r.notePregnancy(&p, column, cell)
+		}
 		if err != nil {
 			p.refuse("%s: %v.", column.Heading, err)
 			ambiguous = ambiguous || errors.As(err, new(ambiguousDate))
@@ -72,7 +77,7 @@ func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
 		}
 	}
 	r.checkRivals(row, &p)
-	p.checkAge(r.now)
+	p.checkAge(r.site.Now)
 	return p, ambiguous
 }
 
@@ -112,10 +117,10 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 	switch {
 	case len(cell) > longestCell:
 		return meaning, "", fmt.Errorf("it is longer than %d bytes", longestCell)
-	case meaning == "" && column.Heading != "":
-		return note, column.Heading + ": " + cell, checkMayHaveLeft(column.Heading, cell)
-	case meaning == "":
-		return note, cell, nil
+	case meaning == "", meaning == status && !failed.MatchString(cell):
+		return note, column.labelled(cell), r.checkInCare(column, cell)
+	case meaning == plainText, meaning == pregnant && !sheet.IsDitto(cell):
+		return note, column.labelled(cell), nil
 	case failed.MatchString(cell):
 		return meaning, "", fmt.Errorf("%q is what is left of a formula that failed", cell)
 	case meaning != note && sheet.IsDitto(cell) && (meaning != name || sheet.IsDittoForName(cell)):
@@ -128,11 +133,13 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 	order := cmp.Or(column.order, r.order)
 	switch meaning {
 	case born:
-		value, err = readBirth(cell, order, r.now)
+		value, err = readBirth(cell, order, r.site.Now)
 	case arrived:
-		value, err = readArrival(cell, order, r.now)
+		value, err = r.site.readArrival(cell, order)
 	case sex:
-		value, err = r.sexes.read(column.Heading, cell)
+		if value, err = r.sexes.read(column.Heading, cell); err != nil {
+			return r.settle(column, cell, err, "female", "male", "other")
+		}
 	case allergies:
 		meaning, value = readAllergy(column.Heading, cell)
 	case age:
@@ -146,9 +153,11 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 	case bloodGroup:
 		value, err = readGroup(cell)
 	case triage:
-		value, err = readTriage(cell)
+		if value, err = readTriage(cell); err != nil {
+			return r.settle(column, cell, err, "red", "yellow", "green", "grey", "black")
+		}
 	case outcome:
-		err = checkInCare(column.Heading, cell)
+		err = r.checkInCare(column, cell)
 	default:
 		value = cell
 	}

@@ -20,7 +20,7 @@ func (t table) checkOneTable() error {
 	own := t.columnsOf(wristband)[0]
 	for i, column := range t.columns {
 		alone := columnsUnder(sheet.Row{Cells: []string{column.Heading}})[0]
-		if i == own || alone.Meaning != wristband {
+		if i == own || column.chosen || alone.Meaning != wristband {
 			continue
 		}
 		differs := slices.ContainsFunc(t.rows, func(row sheet.Row) bool { return t.foreign[row.Line] == 0 && gainsays(row, i, own) })
@@ -58,7 +58,7 @@ func (t table) rivals() (pairs [][2]int) {
 			// Names that are numbered, or next to each other, are parts of one.
 			parts := first.Meaning == name && (t.columns[j-1].Meaning == name || !strings.EqualFold(first.Heading, second.Heading))
 			measure := second.Meaning == ageUnit || second.plain == "unit" && slices.Contains(measured, t.columns[j-1].plain)
-			if first.plain == second.plain && !parts && !measure {
+			if first.plain == second.plain && !second.chosen && !parts && !measure {
 				pairs = append(pairs, [2]int{i, j})
 				if second.Meaning == name { // which has its own turn
 					break

@@ -48,6 +48,10 @@ func (p *Patient) writes() []event.Write {
 			category["category"] = value
 		case arrived:
 			registration["at"] = value
+		case pregnant:
+			if p.pregnancyItem != "" {
+				registration["report_items"] = []string{p.pregnancyItem}
+			}
 		case allergies:
 			registration[allergies] = strings.Split(strings.ReplaceAll(value, "; ", ";"), ";")
 		default:

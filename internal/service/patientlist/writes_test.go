@@ -8,7 +8,7 @@ import (
 // These are the ids that release 0.5.0 gave. With others, an import that it began could not fill its gaps.
 func TestARowKeepsItsIdsFromOneReleaseToTheNext(t *testing.T) {
 	list, err := Read([]byte("Wristband,Name,Sex,Age,Ward,Bed,Allergies,Triage,Village\n"+
-		"P-1,Zoé,F,34,A,4,latex; egg,red,Kisa\nP-2,Li,M,6 months,A,,NKDA,,\n"), "", now)
+		"P-1,Zoé,F,34,A,4,latex; egg,red,Kisa\nP-2,Li,M,6 months,A,,NKDA,,\n"), "", nil, Site{Now: now})
 	if err != nil {
 		t.Fatal(err)
 	}

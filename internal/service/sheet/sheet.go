@@ -1,4 +1,6 @@
 // Package sheet reads rows of cells, as a person types them or a spreadsheet saves or pastes them.
+//
+// Where one text can mean two things, it does not guess. It puts a Question to the operator.
 package sheet
 
 import (
@@ -26,6 +28,8 @@ type Row struct {
 	Line  int
 	Cells []string
 	Width int // how many cells it had, with the empty ones at its end
+	// Lines has the lines of each cell that has several, by its column. Cells has them joined by spaces.
+	Lines map[int][]string
 }
 
 var (
@@ -36,8 +40,6 @@ var (
 	// sepLine is how some exports tell Excel their separator.
 	sepLine = regexp.MustCompile(`^sep=.\n`)
 	digits  = regexp.MustCompile(`\pN+`)
-	// listMark is how a word processor begins each point of a list.
-	listMark = regexp.MustCompile(`(?m)^(\d{1,2}[.)]|[•·*])\t`)
 	// workbook is how the files of Excel and LibreOffice begin.
 	workbook = [][]byte{[]byte("PK\x03\x04"), []byte("\xd0\xcf\x11\xe0")}
 )
@@ -59,8 +61,25 @@ func Text(data []byte) (string, error) {
 	return sepLine.ReplaceAllString(lineEnds.Replace(norm.NFC.String(string(data))), "\n"), nil
 }
 
-// Rows cuts a Text into cells.
-func Rows(text string, separator rune) (rows []Row, _ error) {
+// The answers to a question about a quotation mark that is closed on a later line.
+const (
+	oneCell      = "one-cell"
+	separateRows = "rows"
+)
+
+// Rows cuts a Text into cells. While the interview has an open question about them, some rows may be hidden inside a cell.
+func Rows(text string, separator rune, interview *Interview) ([]Row, error) {
+	for {
+		rows, stray, err := rowsUpToStrayMark(text, separator, interview)
+		if stray < 0 {
+			return rows, err
+		}
+		text = text[:stray] + text[stray+1:]
+	}
+}
+
+// rowsUpToStrayMark stops at the first quotation mark that the operator has called stray, and gives its offset, or else -1.
+func rowsUpToStrayMark(text string, separator rune, interview *Interview) (rows []Row, stray int, _ error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma = separator
 	reader.FieldsPerRecord = -1
@@ -71,26 +90,26 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return rows, nil
+			return rows, -1, nil
 		}
 		if err != nil {
-			return rows, err
+			return rows, -1, err
 		}
 		for i, cell := range cells {
 			line, column := reader.FieldPos(i)
 			start := min(lineStarts[line-1]+column-1, len(text))
 			if problem := quoteProblem(text[start:], cell, separator); problem != "" {
-				return rows, fmt.Errorf("line %d has %s", line, problem)
+				return rows, -1, fmt.Errorf("line %d has %s", line, problem)
 			}
-			spaced := strings.HasSuffix(text[:start], " ")
-			if last := line + strings.Count(cell, "\n"); last > line && takesInRows(cells, i, cmp.Or(width, len(cells)), string(separator), spaced) {
-				return rows, fmt.Errorf("line %d has a quotation mark that takes in the rows down to line %d; "+
-					"take it out or, if all that is one cell, put it on one line", line, last)
+			uneven := len(cells) != cmp.Or(width, len(cells))
+			typed := uneven || strings.HasSuffix(text[:start], " ") // a spreadsheet saves neither
+			if mayBeRows(cell, string(separator), typed, cells[0]) && interview.Ask(rowsQuestion(line, cell)) == separateRows {
+				return rows, start, nil
 			}
 		}
 		if wordy.MatchString(strings.Join(cells, "")) {
 			line, _ := reader.FieldPos(0)
-			rows = append(rows, Row{Line: line, Cells: tidy(cells), Width: len(cells)})
+			rows = append(rows, Row{Line: line, Lines: linesOf(cells), Cells: tidy(cells), Width: len(cells)})
 			if len(cells) > 1 {
 				width = len(cells)
 			}
@@ -127,41 +146,38 @@ func quoteProblem(source, cell string, separator rune) string {
 	return ""
 }
 
-// takesInRows tells a cell of several lines from rows that lie between a stray quotation mark and a later one, such
-// as an inch mark. Both are good CSV, and prose has commas, so it takes two signs that one of the lines is a row.
-// A cell is spaced if a space comes before it, as in a list that is typed by hand.
-func takesInRows(cells []string, column, width int, separator string, spaced bool) bool {
-	if separator == "\t" || !strings.Contains(cells[column], separator) {
-		cell := strings.TrimSpace(cells[column])
-		if len(cells) == width && !listMark.MatchString(cells[0]+"\t") { // unless the rows are marked so too
-			cell = listMark.ReplaceAllString(cell, "")
-		}
-		return strings.Contains(cell, separator)
+// mayBeRows reports whether a cell of several lines could instead be rows that lie between a stray quotation mark and a
+// later one, such as an inch mark. Both are good CSV. A cell that has separators passes for prose only if a spreadsheet
+// could have saved its row, a space follows each separator, and no later line begins as its own row does.
+func mayBeRows(cell, separator string, typed bool, firstCell string) bool {
+	_, laterLines, several := strings.Cut(strings.TrimSpace(cell), "\n")
+	if !several || !strings.Contains(cell, separator) {
+		return false
 	}
-	shape := func(text string) string {
-		first, _, _ := strings.Cut(text, separator)
-		return digits.ReplaceAllString(strings.TrimSpace(first), "0")
+	spaced := strings.Count(cell, separator+" ") + strings.Count(cell, separator+"\n")
+	if typed || separator == "\t" || spaced < strings.Count(cell, separator) {
+		return true
 	}
-	lines := strings.Split(cells[column], "\n")
-	firstFull := column+strings.Count(lines[0], separator)+1 >= width
-	for i, line := range lines[1:] {
-		parts := strings.Split(line, separator)
-		count := len(parts)
-		if i == len(lines)-2 {
-			count += len(cells) - column - 1
-		}
-		full := firstFull && count >= width
-		// Prose has a space after each separator, except within a number.
-		cut := slices.ContainsFunc(parts[1:], func(part string) bool {
-			return part != "" && (spaced || !strings.ContainsAny(part[:1], " 0123456789"))
-		})
-		numberedAlike := digits.MatchString(parts[0]) && shape(line) == shape(cells[0])
-		uneven := len(cells) != width // which a spreadsheet's rows never are
-		if full && (cut || numberedAlike) || cut && (uneven || numberedAlike && count >= width) {
-			return true
+	shape := func(text string) string { return digits.ReplaceAllString(text, "0") }
+	return strings.Contains("\n"+shape(laterLines), "\n"+shape(firstCell)+separator)
+}
+
+func rowsQuestion(line int, cell string) Question {
+	return Question{
+		ID: fmt.Sprintf("line-%d", line), Choices: []string{oneCell, separateRows},
+		Text: fmt.Sprintf("A quotation mark on line %d is closed on line %d, around %.80q. Is that one cell, or are the lines separate rows?",
+			line, line+strings.Count(cell, "\n"), cell),
+	}
+}
+
+func linesOf(cells []string) map[int][]string {
+	byColumn := map[int][]string{}
+	for column, cell := range cells {
+		if strings.Contains(cell, "\n") {
+			byColumn[column] = slices.DeleteFunc(tidy(strings.Split(cell, "\n")), func(line string) bool { return line == "" })
 		}
 	}
-	return false
+	return byColumn
 }
 
 // tidy evens out the spaces in each cell, and drops the empty cells at the end.

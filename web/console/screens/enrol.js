@@ -1,10 +1,12 @@
 // Enrolling phones: the list, what was understood of it, the slips, and which phones are ready.
 import { fill, h } from "../../common/dom.js";
+import { answersQuery, questionList, showAgain } from "../answers.js";
 import { call, Refusal } from "../api.js";
 import { drawSlip, madeHere, noteStates, remember } from "../slips.js";
 import { card, careful, field, form, table } from "../ui.js";
 import { count, some } from "../words.js";
 
+/** @import { Answers, Question } from "../answers.js" */
 /** @import { Slip } from "../slips.js" */
 /** @import { Addresses, Link, ListedPhone, Screen, Status } from "../types.js" */
 
@@ -57,10 +59,19 @@ function listCard() {
     file.value = ""; // whichever was used last counts
     fill(understood);
   });
-  async function read() {
+  function read() {
     fill(understood);
-    const answer = await call("POST", "enrolment-lists", file.files?.[0] ?? new Blob([typed.value]));
-    const { phones, notes } = /** @type {{phones: ListedPhone[], notes: string[]}} */ (answer);
+    return preview({});
+  }
+  /** @param {Answers} answers */
+  async function preview(answers) {
+    const list = await call(
+      "POST",
+      `enrolment-lists?${answersQuery(answers)}`,
+      file.files?.[0] ?? new Blob([typed.value]),
+    );
+    const { phones, notes, questions } =
+      /** @type {{phones: ListedPhone[], notes: string[], questions: Question[]}} */ (list);
     const unused = new Set((await invitations()).slips.map(({ name }) => name));
     const again = phones.filter(({ name }) => unused.has(name)).map(({ name }) => name);
     if (again.length > 0) notes.push(`The earlier slips of these will stop working: ${some(again)}.`);
@@ -73,6 +84,7 @@ function listCard() {
       understood,
       h("h2", {}, "Is this right?"),
       notes.map((note) => h("p", { class: "warn" }, note)),
+      questionList(questions, (id, choice) => showAgain(understood, () => preview({ ...answers, [id]: choice }))),
       phoneTable(phones),
       sound > 0 && form(`Make ${count(sound, "slip")}`, make),
     );

@@ -1,8 +1,11 @@
 // Bringing in a list of patients: the list, what was understood of it, and what became of each row.
 import { fill, h } from "../../common/dom.js";
+import { answersQuery, menu, questionList, showAgain } from "../answers.js";
 import { call, longPatience } from "../api.js";
 import { card, field, form, table } from "../ui.js";
 import { count } from "../words.js";
+
+/** @import { Answers, Question } from "../answers.js" */
 
 /**
  * @typedef {object} Row
@@ -17,6 +20,7 @@ import { count } from "../words.js";
  * @typedef {object} List
  * @property {{heading: string, meaning: string}[]} columns
  * @property {string[]} notes
+ * @property {Question[]} questions
  * @property {boolean} ambiguous_dates
  * @property {Row[]} patients
  * @property {number} unsafe
@@ -40,7 +44,11 @@ const meanings = {
   bed: "Bed",
   arrived: "Arrived",
   outcome: "Whether they have left",
+  status: "Status",
+  pregnant: "Pregnant",
   note: "Note",
+  text: "Text, kept under its heading",
+  ignore: "Leave it out",
 };
 
 const states = { new: "New", imported: "Brought in", known: "Here already", refused: "Left out" };
@@ -58,11 +66,21 @@ const send = async (text, query) =>
  */
 const rowsThatAre = (list, state) => list.patients.filter((row) => row.state === state);
 
-/** @param {List} list */
-const columnTable = ({ columns }) =>
-  table(
-    ["Heading", ...columns.map(({ heading }) => heading)],
-    [["Read as", ...columns.map(({ meaning }) => meanings[meaning] ?? h("span", { class: "warn" }, "Not known"))]],
+/**
+ * @param {List} list
+ * @param {(id: string, choice: string) => unknown} onAnswer
+ */
+const columnMenus = ({ columns }, onAnswer) =>
+  h(
+    "div",
+    { class: "row" },
+    columns.map(({ heading, meaning }, i) => {
+      const labels = meaning ? meanings : { "": "Not known: kept as text", ...meanings };
+      return field(
+        `Column ${i + 1}: ${heading}`,
+        menu(labels, meaning, (choice) => onAnswer(`column-${i + 1}`, choice)),
+      );
+    }),
   );
 
 /** @param {Row[]} rows */
@@ -108,23 +126,28 @@ function outcome(list) {
  * @param {HTMLElement} place
  * @param {Blob} text
  * @param {string} dates Their order, if the operator has stated it.
+ * @param {Answers} answers
  */
-async function preview(place, text, dates) {
-  const list = await send(text, `dry_run&dates=${dates}`);
+async function preview(place, text, dates, answers) {
+  const query = `dates=${dates}&${answersQuery(answers)}`;
+  const list = await send(text, `dry_run&${query}`);
   const fresh = rowsThatAre(list, "new").length;
-  const bringIn = async () => fill(place, ...outcome(await send(text, `dates=${dates}`)));
+  const bringIn = async () => fill(place, ...outcome(await send(text, query)));
+  const onAnswer = (/** @type {string} */ id, /** @type {string} */ choice) =>
+    showAgain(place, () => preview(place, text, dates, { ...answers, [id]: choice }));
   fill(
     place,
     h("h2", {}, "Is this right?"),
-    columnTable(list),
+    columnMenus(list, onAnswer),
     list.notes.map((note) => h("p", { class: "warn" }, note)),
+    questionList(list.questions, onAnswer),
     refusedTable(rowsThatAre(list, "refused")),
     list.ambiguous_dates &&
       h(
         "div",
         { class: "row" },
-        form("Dates have the day first", () => preview(place, text, "day-first")),
-        form("Dates have the month first", () => preview(place, text, "month-first")),
+        form("Dates have the day first", () => preview(place, text, "day-first", answers)),
+        form("Dates have the month first", () => preview(place, text, "month-first", answers)),
       ),
     patientTable(list.patients.filter(({ state }) => state !== "refused")),
     fresh > 0 ? form(`Bring in ${count(fresh, "patient")}`, bringIn) : h("p", {}, "There is nobody new to bring in."),
@@ -145,7 +168,7 @@ export function importCard() {
     const saved = await file.files?.[0]?.arrayBuffer().catch(() => {
       throw new Error("The file has changed since it was chosen. Choose it again.");
     });
-    await preview(understood, new Blob([saved ?? pasted.value]), "");
+    await preview(understood, new Blob([saved ?? pasted.value]), "", {});
   }
   return card(
     "Bring in a list of patients",

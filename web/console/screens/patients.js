@@ -3,6 +3,18 @@ import { h } from "../../common/dom.js";
 import { drugCards } from "./drugs.js";
 import { importCard } from "./import.js";
 import { questionCard } from "./questions.js";
+import { zoneCard } from "./zone.js";
 
 /** @returns {import("../types.js").Screen} */
-export const patients = () => ({ before: [importCard(), questionCard(), ...drugCards()], live: () => h("div") });
+export function patients() {
+  const zone = zoneCard();
+  zone.element.hidden = true;
+  return {
+    before: [zone.element, importCard(), questionCard(), ...drugCards()],
+    live(status) {
+      zone.show(status);
+      zone.element.hidden = Boolean(status.zone); // a list's times need one
+      return h("div");
+    },
+  };
+}
