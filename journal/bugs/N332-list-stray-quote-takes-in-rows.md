@@ -13,3 +13,5 @@
 **Test.** `TestAStrayQuotationMarkTakesInNoRows` in `service/patientlist`.
 
 **Cost.** A true cell whose lines look just like rows must be put on one line. Rows that show only one sign cannot be told from prose, and are still read as the cell that CSV says they are (N335).
+
+**Since replaced** by [a question to the operator](../lists-that-ask.md). Its cases are in `TestTheOperatorSaysWhetherAQuotationMarkHidesRows`.

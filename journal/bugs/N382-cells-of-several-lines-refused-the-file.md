@@ -11,3 +11,5 @@
 **Test.** `TestACellOfSeveralLinesIsNotTakenForRows` in `service/patientlist`.
 
 **Cost.** None known. N384 is what remains.
+
+**Since replaced** by [a question to the operator](../lists-that-ask.md). Its cases are in `TestTheOperatorSaysWhetherAQuotationMarkHidesRows`.

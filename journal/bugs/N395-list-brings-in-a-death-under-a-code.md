@@ -9,8 +9,7 @@ Under DOD, any cell counts that is not blank and does not say that the patient i
 
 **Tests.** `TestADeathUnderAnyCodeIsNotBroughtIn` and `TestACodeForAPatientInCareRefusesNoRow`.
 
-**What it broke, and what is open (N530).** An independent tester (a model) showed living patients refused, for "Aunt (deceased)" under Caregiver status or "Not applicable" under DOD, and "D - Died of wounds" still brought in.
-Those are mended by more words (`TestAStatusIsReadAsItIsMeant`). Patterns cannot read a sentence, though: "Not stable - died" is brought in, and "Crushed toes - dead" is refused. `TestAStatusInASentenceIsReadAsItIsMeant` is expected to fail.
+**What it broke (N530, since fixed).** An independent tester (a model) showed living patients refused, for "Aunt (deceased)" under Caregiver status or "Not applicable" under DOD, and "D - Died of wounds" still brought in.
+Those are mended by more words (`TestAStatusIsReadAsItIsMeant`). Patterns cannot read a sentence, though: "Not stable - died" is brought in, and "Crushed toes - dead" is refused. 
 
-**Cost.** A living patient's row is refused, and named, if `D` stands for something else, or if DOD is a date of discharge that is "TBD".
-A code that is only a number cannot be read without the list's key, and is still kept as text.
+**Fix.** The patterns are deleted. The operator is asked, and the row waits for the answer. [Lists that ask](../lists-that-ask.md) has the reasons. `TestAStatusInASentenceIsReadAsItIsMeant` tests both answers.

@@ -12,4 +12,6 @@
 
 **Not covered.** Tables whose headings differ for both name and ward. They look like one table in two languages, or with a department.
 
-**Open (N484).** An independent tester (a model) showed that one table is now refused if its two wards differ only by case, and that a second table with equal wards is still dropped. No fix was tried. `TestOneTableOfStaffIsToldFromTwo` is expected to fail.
+**N484, since fixed.** An independent tester (a model) showed that one table is now refused if its two wards differ only by case, and that a second table with equal wards is still dropped.
+
+**Fix.** The operator is asked, and the list waits for the answer. [Lists that ask](../lists-that-ask.md) has the reasons. `TestOneTableOfStaffIsToldFromTwo` tests both answers.

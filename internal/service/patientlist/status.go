@@ -27,7 +27,8 @@ var (
 	plainlyGone = phrases("died, dead, death, deceased, passed away, discharged, discharged home, absconded, deces, decede, decedee, " +
 		"fallecido, fallecida, muerto, muerta, egresado, egresada, dado de alta, dada de alta")
 	plainlyLeft = append(phrases("expired, left, home, sent home, went home, transferred, transferred out, referred, referred out, "+
-		"doa, dama, lama, ama, left ama, rip, mort, morte, dcd, sorti, sortie, transfere, transferee, alta, trasladado, trasladada"), plainlyGone...)
+		"doa, dama, lama, ama, left ama, rip, mort, morte, dcd, sorti, sortie, "+
+		"transfere, transferee, alta, trasladado, trasladada"), plainlyGone...) //nolint:misspell // it is French
 )
 
 // These patterns only choose what to ask about in a column that is not known. None of them decides anything.

@@ -30,7 +30,7 @@ func WithKnownEnd(next http.Handler) http.Handler {
 				return
 			}
 			// A handler aborts once a write fails. Nothing has been sent, so the caller can still be told why.
-			if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
+			if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it so too
 				panic(cause)
 			}
 			clear(w.Header())
