@@ -30,6 +30,7 @@ func (s Source) Answer(ask wire.AskChart) func() (*wire.Chart, error) {
 	}
 	writtenOff := s.History.Roster.WrittenOff()
 	returned := s.History.Ledger.Returned()
+	afterFormerGaps := s.History.Roster.AfterFormerGaps()
 	gaps := s.Site.State == report.Gaps
 	return func() (*wire.Chart, error) {
 		chart, err := read()
@@ -37,6 +38,7 @@ func (s Source) Answer(ask wire.AskChart) func() (*wire.Chart, error) {
 		if gaps {
 			out.Sought = lost.Minus(writtenOff)
 		}
+		out.Sought = out.Sought.Union(afterFormerGaps)
 		out.Cleared = writtenOff.Minus(lost)
 		out.Standing = string(chart.Standing.Now())
 		out.MayLack = chart.MayLack

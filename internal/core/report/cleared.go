@@ -17,14 +17,15 @@ func (s *Snapshot) Cleared(entity, kinship event.Entity) event.Spans {
 }
 
 // Sought is the positions that may hide an entry of a chart, and that no index names, no reachable phone has and nobody has
-// written off. It is empty while the site is rebuilding, since they may be on their way.
+// written off. It is empty while the site is rebuilding, since they may be on their way. Each position that follows
+// a former site's last gap is among them always.
 func (s *Snapshot) Sought(entity, kinship event.Entity) event.Spans {
 	unnamed := s.sought()
 	if len(unnamed) == 0 {
-		return nil
+		return s.afterFormerGaps
 	}
 	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
-	return its.LessReturned(s.Returned()).Minus(s.writtenOff)
+	return its.LessReturned(s.Returned()).Minus(s.writtenOff).Union(s.afterFormerGaps)
 }
 
 func (s *Snapshot) sought() event.Spans {
@@ -38,7 +39,7 @@ func (s *Snapshot) sought() event.Spans {
 func (s *Snapshot) Losses() string {
 	unnamed := s.writtenOff.Minus(s.known).Union(s.sought())
 	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
-		unnamed.LessReturned(s.Returned()))
+		unnamed.LessReturned(s.Returned()), s.afterFormerGaps)
 }
 
 // Gaps is the positions whose events are not in the history: this site's, and those of the sites that it has imported.

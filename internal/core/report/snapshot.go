@@ -42,6 +42,8 @@ type Snapshot struct {
 	lenders    []*directory.Snapshot
 	signer     trust.Server
 	intruded   []event.ID // in the order of event.ID.Compare
+
+	afterFormerGaps event.Spans
 }
 
 // An Absentee is a line of the roster whose phone is not connected. If this server has never heard it, it has only
@@ -73,6 +75,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		zone:       h.Roster.Setting(roster.SettingZone),
 		intruded:   intruded,
 	}
+	s.afterFormerGaps = h.Roster.AfterFormerGaps()
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
 		s.awaited, s.unsentOff = h.Ledger.Awaited(), h.Roster.UnsentWrittenOff()

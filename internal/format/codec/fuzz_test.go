@@ -37,6 +37,7 @@ func FuzzDecodeIndex(f *testing.F) {
 	for seed := range uint32(6) {
 		f.Add(EncodeIndex(sample(uint64(seed), seed%2, fuzzEntries, float64(seed)/20), Effort(min(seed, 1))), seed%2 == 1)
 	}
+	f.Add(EncodeIndex(withSampleFields(sample(1, 1, fuzzEntries, 0), 1), Best), true)
 	f.Fuzz(func(t *testing.T, data []byte, stamped bool) {
 		checkIndex(t, data, event.Position{Term: event.Term(one(stamped)), Seq: uint32(one(stamped))})
 	})
@@ -77,8 +78,11 @@ func TestDamagedDataIsHarmless(t *testing.T) {
 		return data
 	}
 	var before, after runtime.MemStats
-	for seed := range uint64(40) {
+	for seed := range uint64(52) {
 		entries := hurried(sample(seed, uint32(seed%3), fuzzEntries, float64(seed%4)/20), seed)
+		if seed >= 40 {
+			entries = withSampleFields(entries, seed)
+		}
 		index, bodies := roundTrip(t, entries, Best)
 		for range 100 {
 			runtime.ReadMemStats(&before)

@@ -23,6 +23,8 @@ type entryKind struct {
 	size      int // how many entities its last entry had
 	sameSize  odds
 	slots     context
+
+	firstField fieldHabits
 }
 
 // An indexCoder codes entries one by one, each field from the fields before it.

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"math"
+	"strings"
 
 	"lifeboat/internal/model/event"
 )
@@ -20,7 +21,7 @@ const maxMentionAge = 16
 // that this chart has just mentioned, or a recent write of an author who is in the index anyway.
 type fieldsCoder struct {
 	withFields   bool
-	habits       map[[2]uint32]*fieldHabits // by the kind's symbol, and a tag or 0 for the start of the fields
+	habits       map[[2]uint32]*fieldHabits // by the kind's symbol and a tag
 	numberHabits map[event.Tag]*numberHabits
 
 	// A thread is the entries of one kind on one chart. Its mentions are their ids and those that their edges spelt out.
@@ -30,6 +31,7 @@ type fieldsCoder struct {
 	edgeAuthors context
 	edgeSteps   [2]tree // by whether that author has written in this index
 
+	fieldBlock      strings.Builder
 	all, valueBytes []byte // scratch
 	ids             []event.ID
 }
@@ -70,7 +72,7 @@ func (x *indexCoder) fields(e *event.Entry, kind symbol) event.Fields {
 	}
 	x.require(e.Fields.Valid())
 	x.all = x.all[:0]
-	h := x.habitsOf(kind, 0)
+	h := &x.kinds.values[kind].firstField
 	for last := 0; !x.failed; {
 		tag, value := fieldAfter(e.Fields, last)
 		if !x.flag(&h.sameNext, tag == h.next) {
@@ -87,7 +89,22 @@ func (x *indexCoder) fields(e *event.Entry, kind symbol) event.Fields {
 	}
 	x.mention(thread, e.ID)
 	x.spend(len(x.all) / 32)
-	return event.Fields(x.all)
+	if !x.decoding || len(x.all) == 0 {
+		return e.Fields
+	}
+	return x.keepFields()
+}
+
+// keepFields copies x.all into a block that many entries share, which saves an allocation for each.
+func (x *indexCoder) keepFields() event.Fields {
+	const block = 2 << 10
+	if x.fieldBlock.Cap()-x.fieldBlock.Len() < len(x.all) {
+		x.fieldBlock.Reset()
+		x.fieldBlock.Grow(min(block, len(x.all)*x.left))
+	}
+	from := x.fieldBlock.Len()
+	x.fieldBlock.Write(x.all)
+	return event.Fields(x.fieldBlock.String()[from:])
 }
 
 // fieldAfter returns the first field above a tag, or a tag of 0.

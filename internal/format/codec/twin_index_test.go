@@ -9,6 +9,7 @@ type author struct {
 	skew, time  int64
 	group       uint64
 	seen, older event.Seen
+	begun       bool
 }
 
 type kind struct {
@@ -34,6 +35,7 @@ type entity struct {
 
 type indexTwin struct {
 	*twin
+	fieldsTwin
 	stamped              bool
 	kindNames, typeNames int
 	inGroup              uint64
@@ -54,10 +56,13 @@ func twinIndex(data []byte, first event.Position, count int) []event.Entry {
 	if data[0] == 1 {
 		return twinStoredIndex(data[1:], first.Seq > 0, count)
 	}
-	t := newTwin(data[0], data[1:])
+	t := newTwin(3, data[1:])
 	x := &indexTwin{twin: t, stamped: first.Seq > 0, kindNames: t.class(), typeNames: t.class(), inGroup: t.fresh(), latest: t.integer("start")}
 	if x.stamped {
 		x.stamp = x.latest/1000 + x.integer("start")
+	}
+	if data[0] == 5 {
+		x.fieldsTwin = fieldsTwin{edgeAuthors: x.fresh(), habits: map[string]int{}, numbers: map[[2]int]uint64{}, mentions: map[uint64][]event.ID{}}
 	}
 	entries := make([]event.Entry, count)
 	for i := range entries {
@@ -70,7 +75,6 @@ func twinIndex(data []byte, first event.Position, count int) []event.Entry {
 }
 
 func (x *indexTwin) entry(e *event.Entry) {
-	known := len(x.authors)
 	x.nextAuthor()
 	a := x.author
 	e.ID = a.id
@@ -83,7 +87,7 @@ func (x *indexTwin) entry(e *event.Entry) {
 	}
 	x.nextTime()
 	e.Time = a.time + a.skew
-	k, _ := chosen(x.stream, &x.kinds, "kinds", func() *kind { return &kind{x.text(x.kindNames), 1, x.fresh()} })
+	k, kindSymbol := chosen(x.stream, &x.kinds, "kinds", func() *kind { return &kind{x.text(x.kindNames), 1, x.fresh()} })
 	e.Kind = k.name
 	if x.stamped {
 		x.nextStamp(a.time)
@@ -97,7 +101,7 @@ func (x *indexTwin) entry(e *event.Entry) {
 		x.nextEntity(e, with(k.slots, uint64(i)))
 	}
 	switch {
-	case x.flag("sameSeen", len(x.authors) == known):
+	case x.flag("sameSeen", a.begun):
 	case x.flag("olderSeen"):
 		a.seen, a.older = a.older, a.seen
 	default:
@@ -106,7 +110,13 @@ func (x *indexTwin) entry(e *event.Entry) {
 		x.newest = a.seen
 	}
 	e.Seen = a.seen
+	a.begun = true
+	if x.edgeAuthors != 0 {
+		e.Fields = x.fields(e, kindSymbol)
+	}
 }
+
+func (x *indexTwin) newAuthor() *author { return &author{id: x.id(x.bits(32))} }
 
 func (x *indexTwin) id(phone uint64) event.ID {
 	return event.ID{Phone: event.PhoneID(phone), Boot: x.bits(48), Counter: uint32(x.integer("counters"))}
@@ -118,9 +128,7 @@ func (x *indexTwin) nextAuthor() {
 		x.r = iverson(x.flag("sameAuthor", x.r))
 	}
 	if x.r == 0 {
-		x.author, _ = chosen(x.stream, &x.authors, "authors", func() *author {
-			return &author{id: x.id(x.bits(32)), skew: x.integer("skews"), group: uint64(x.count("groups")), time: x.latest, seen: x.newest}
-		})
+		x.author, _ = chosen(x.stream, &x.authors, "authors", x.newAuthor)
 	}
 	switch {
 	case len(x.authors) > known:
@@ -128,6 +136,9 @@ func (x *indexTwin) nextAuthor() {
 		x.author.id.Counter++
 	default:
 		x.author.id.Counter += uint32(x.integer("jumps"))
+	}
+	if a := x.author; !a.begun {
+		*a = author{id: a.id, skew: x.integer("skews"), group: uint64(x.count("groups")), time: x.latest, seen: x.newest}
 	}
 }
 

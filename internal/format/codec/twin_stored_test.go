@@ -39,7 +39,12 @@ func (r *canonicalReader) event(e *event.Event) {
 	e.After = r.id()
 	e.Time = r.sv()
 	e.Kind = r.text()
-	for range r.uv() {
+	n := r.uv()
+	if n >= 64 {
+		n -= 64
+		e.Fields = event.Fields(r.text())
+	}
+	for range n {
 		e.Entities = append(e.Entities, event.Entity{Type: r.text(), Key: r.text()})
 	}
 	e.Seen.All = r.spans()

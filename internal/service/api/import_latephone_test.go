@@ -40,3 +40,17 @@ func TestANewSiteKnowsWhatItsImportLacked(t *testing.T) {
 		t.Error("the old site's second record is absent, and the chart says that nothing is")
 	}
 }
+
+func TestADoseIsNotKnownToBeDueWhileAnImportsGapCouldHideIt(t *testing.T) {
+	t.Parallel()
+	order := func(seq int, drug string) string {
+		return formerLine(7, 1, seq, "drug_order", `{"drug":"`+drug+`","dose":"1 g","every_h":8}`, "")
+	}
+	lines := []string{formerLine(7, 1, 1, "register", `{"ward":"A"}`, ""), order(2, "cefazolin"), order(4, "paracetamol")}
+	s := newSite(t, 3, server.Config{})
+	s.importLines(lines...)
+	due := func(drug string) string { return `patient.orders.#(drug=="` + drug + `").due_state` }
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{due("cefazolin"): "unknown", due("paracetamol"): "yes"})
+	s.importLines(lines[0], formerLine(8, 1, 3, "note", `{}`, ""))
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{due("cefazolin"): "yes", "": "Nothing is missing"})
+}

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
@@ -21,6 +22,7 @@ type lossBasis struct {
 	standing string
 	board    event.Hash // which changes at a write-off
 	returned event.Position
+	former   string // the roster's AfterFormerGaps, or empty if no import has gaps
 }
 
 func (l *losses) noteAnswer(entity event.Entity) {
@@ -37,6 +39,11 @@ func (l *losses) noteEntry(e *event.Entry) {
 
 func (a *App) noticeLosses(engine phone.Status) {
 	basis := lossBasis{term: engine.Term, standing: engine.Standing, board: a.board.Basis, returned: a.behind.losses.returned}
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		if after := p.Roster().AfterFormerGaps(); len(after) > 0 {
+			basis.former = string(after.Append(nil))
+		}
+	})
 	if basis != a.behind.losses.since {
 		a.behind.losses = losses{since: basis, answered: map[event.Entity]bool{}, returned: basis.returned}
 		if len(a.writtenOff()) > 0 || len(a.inDoubtOfLoss()) > 0 {
@@ -47,8 +54,9 @@ func (a *App) noticeLosses(engine phone.Status) {
 
 // inDoubtOfLoss gives the board's chains whose orders the server's word might make due again or, while the site has gaps, put in doubt.
 func (a *App) inDoubtOfLoss() (chains []event.Entity) {
+	anyGaps := a.behind.losses.since.standing == gaps || a.behind.losses.since.former != ""
 	for _, l := range a.board.Lines {
-		dueAmidGaps := a.behind.losses.since.standing == gaps && l.Patient != nil && len(l.Patient.Due) > 0
+		dueAmidGaps := anyGaps && l.Patient != nil && len(l.Patient.Due) > 0
 		if dueAmidGaps || slices.ContainsFunc(l.Alerts, func(alert record.Alert) bool { return alert.Kind == record.AlertLost }) {
 			chains = append(chains, l.chains()...)
 		}

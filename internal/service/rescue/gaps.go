@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"lifeboat/internal/core/server"
@@ -27,20 +28,33 @@ func recordExtent(s *server.Server, survey Survey) error {
 	return s.RecordImport(record)
 }
 
-// recordFound closes the gaps whose events the file has shown to be here under other positions.
-func (im *importer) recordFound(ctx context.Context) (refused error) {
-	var found event.Spans
+// recordEnd closes the gaps whose events the file has shown to be here under other positions, and records where the last
+// of the others lies.
+func (im *importer) recordEnd(ctx context.Context) error {
+	record := roster.Import{Ended: true}
 	for _, p := range im.unnoted {
-		found = found.Extend(p.Span)
+		record.Found = record.Found.Extend(p.Span)
 	}
-	if err := im.site.Do(ctx, func(s *server.Server) {
-		if found = found.Intersect(s.FormerGaps()); len(found) > 0 {
-			refused = s.RecordImport(roster.Import{Found: found})
+	var left event.Spans
+	isNews := false
+	err := im.site.Do(ctx, func(s *server.Server) {
+		gaps := s.FormerGaps()
+		record.Found = record.Found.Intersect(gaps)
+		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
+		left = gaps.Intersect(record.Extent).Minus(record.Found)
+		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0
+	})
+	if err == nil && len(left) > 0 {
+		if err = im.findEarlierImport(ctx); err == nil {
+			record.LastGap = im.fitting.placeOf(left[len(left)-1].Last()).Position
 		}
-	}); err != nil {
+	}
+	if err != nil || !isNews {
 		return err
 	}
-	return refused
+	var refused error
+	err = im.site.Do(ctx, func(s *server.Server) { refused = s.RecordImport(record) })
+	return errors.Join(err, refused)
 }
 
 // findEarlierImport prepares to fit the file's records in among their site's others, if any of those have been imported.
@@ -49,7 +63,7 @@ func (im *importer) findEarlierImport(ctx context.Context) error {
 	var extent event.Spans
 	var start event.Position
 	err := im.site.Do(ctx, func(s *server.Server) {
-		extent = foreign(s, im.survey.Extent)
+		extent = foreign(s, im.survey.Extent).Union(s.Roster().ImportedWith(im.survey.Extent))
 		var recorded bool
 		start, recorded = s.Roster().ImportStart(extent)
 		if recorded || len(s.Returned().FromStart().Intersect(extent)) > 0 {

@@ -63,7 +63,7 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 		err = im.stamp(ctx, nil, 0)
 	}
 	if err == nil {
-		err = im.recordFound(ctx)
+		err = im.recordEnd(ctx)
 	}
 	return im.events, err
 }

@@ -188,7 +188,7 @@ func (c *Cache) Sought(entity event.Entity) event.Spans {
 	}
 	history := c.History(entity)
 	followed := slices.DeleteFunc(slices.Clone(c.read.Sought[entity]), func(s event.Span) bool {
-		return !slices.ContainsFunc(history, func(e event.Entry) bool { return event.Spans{s}.Has(e.Position) })
+		return !slices.ContainsFunc(history, func(e event.Entry) bool { return event.Spans{s}.Has(e.FirstStamp()) })
 	})
 	return c.read.Sought[entity].Minus(followed.Intersect(c.read.Counted))
 }
