@@ -10,6 +10,7 @@ import { buffer, json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { fileURLToPath } from "node:url";
+import { reserveAddress } from "./port.js";
 
 /** The repository. */
 export const root = fileURLToPath(new URL("../..", import.meta.url));
@@ -76,8 +77,8 @@ export class Site {
    * @param {RegExp} ready
    * @param {...string} args
    */
-  #start(ready, ...args) {
-    const listen = this.url ? new URL(this.url).host : "127.0.0.1:0";
+  async #start(ready, ...args) {
+    const listen = this.url ? new URL(this.url).host : await reserveAddress();
     return this.#spawn(ready, "serve", "--data", this.data, "--listen", listen, ...args);
   }
 

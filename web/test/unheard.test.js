@@ -74,9 +74,9 @@ test("a held act is listed, and can be dismissed", async (t) => {
     const json = await page.evaluate(async () => (await fetch("/api/v1/status?unrouted")).json());
     await route.fulfill({ json: { ...json, held_acts: 1 } });
   });
-  page.on("dialog", (dialog) => dialog.accept());
   await press(page, "Decide on them");
   await page.getByRole("row", { name: "the revocation of phone amal amal is shut out" }).waitFor();
-  const [request] = await Promise.all([page.waitForRequest("**/dismissals"), press(page, "Dismiss")]);
+  const confirmed = page.waitForEvent("dialog").then((dialog) => dialog.accept()); // or the browser may close before it answers
+  const [request] = await Promise.all([page.waitForRequest("**/dismissals"), press(page, "Dismiss"), confirmed]);
   assert.deepEqual(request.postDataJSON(), { ids: [acts[0]?.id] });
 });
