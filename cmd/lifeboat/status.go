@@ -165,6 +165,9 @@ func (r statusReport) printHistory(t table) {
 	if r.ForReview > 0 {
 		t.row("for review\t%d events of revoked phones or servers; see `lifeboat review`", r.ForReview)
 	}
+	if r.UncheckedBodies > 0 {
+		t.row("unchecked\t%s came back from the phones that wrote them, with no seal left to check the content by", english.Plural(r.UncheckedBodies, "record", ""))
+	}
 	for _, clash := range r.KeyClashes {
 		t.row("warning\t%v", clash)
 	}

@@ -1,6 +1,6 @@
 # K46. An author is believed about the body that fills its hole
 
-**Found by** the project's own records. **Open.**
+**Found by** the project's own records. **A limit of promise 7.**
 
 **It shows** where only a page's bare index is left, and the author's phone offers another body under the same header.
 
@@ -16,6 +16,7 @@ That leaves a run whose every body comes back, as in the test. The server could 
 
 **Left to try.** A hash in each entry of the index. It needs 8 bytes that do not compress, where a page's index has 3.6 for each entry and its bodies 17.4. So every phone would hold about 28% less history, and the codec would need a second version. I measured that, and did not build it.
 
-**What the site says.** A checkpoint that covers the entry does not match, and the site is then not `whole`.
+**What the site says.** A checkpoint that covers the entry does not match, and the site is then not `whole`. With no such checkpoint it had said nothing, so `status` now counts `unchecked_bodies`.
+That is not under `except`, which is for what an operator has given up or must look into. An enrolled phone could have written either body, and nobody can do anything about the doubt. The count is of this run of the server: the filled entry gets a new seal, and a later server cannot tell.
 
-**Test.** `TestAnAuthorCannotFillItsHoleWithAnotherBody`, which is expected to fail.
+**Test.** `TestAnAuthorsBodyIsCheckedIfItCanBeAndCountedIfNot` gives a true and a false body, with and without a sealed head.

@@ -20,6 +20,7 @@ type Filler struct {
 
 	offers     map[event.Span]offers // by page; none is empty
 	refuted    map[event.Position]bool
+	unchecked  event.Spans
 	secondsDue bool // second stamps must be looked over
 	busy       bool
 	retryAt    time.Duration // a read has failed, and nothing is filled before then
@@ -29,8 +30,9 @@ type Filler struct {
 type offers map[event.Position]offer
 
 type offer struct {
-	from *clients.Session            // nil unless a phone sent it again
-	copy func() (event.Event, error) // safe on any goroutine
+	from   *clients.Session            // nil unless a phone sent it again
+	copy   func() (event.Event, error) // safe on any goroutine
+	sealed bool                        // it is a second stamp, and so came under a seal of its own
 }
 
 // NewFiller returns a Filler that will first look over the second stamps that are stored.
@@ -55,6 +57,9 @@ func (f *Filler) Refuted(at event.Position) bool { return f.refuted[at] }
 
 // Busy reports whether any hole may yet be filled.
 func (f *Filler) Busy() bool { return f.secondsDue || f.busy || len(f.offers) > 0 }
+
+// Unchecked counts the bodies that it has put back on their senders' word, because no sealed hash was left to check them by.
+func (f *Filler) Unchecked() int { return f.unchecked.Len() }
 
 // Absorbed notes that the ledger has decoded more, and so may know of more second stamps.
 func (f *Filler) Absorbed(fetching bool) {
@@ -105,7 +110,7 @@ func (f *Filler) offerSecondStamps(fetching bool) {
 			if readers[held.Page()] == nil {
 				readers[held.Page()], _ = l.Reader(held.Page())
 			}
-			f.add(hole, offer{copy: eventAt(held, readers[held.Page()])})
+			f.add(hole, offer{sealed: true, copy: eventAt(held, readers[held.Page()])})
 		}
 	}
 }
@@ -134,6 +139,7 @@ func (f *Filler) Finish(now time.Duration, result Filled) (refusals []Refusal) {
 		f.retryAt = now + repair.RereadEvery
 		return nil
 	}
+	f.unchecked = f.unchecked.Union(result.unchecked)
 	for _, e := range result.wrong {
 		f.refuted[e.Position] = true
 		refusals = append(refusals, Refusal{Entry: e, From: result.tried[e.Position].from})

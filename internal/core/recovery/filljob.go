@@ -18,10 +18,11 @@ import (
 type Filled struct {
 	Runs []run.Run // of the entries that have their bodies again, sealed by this server
 
-	page  event.Span
-	tried offers
-	wrong []event.Entry
-	err   error
+	page      event.Span
+	tried     offers
+	wrong     []event.Entry
+	unchecked event.Spans // filled, though no sealed hash covers the bodies
+	err       error
 }
 
 func newFillJob(h *history.History, page event.Span, tried offers, signer run.Signer) func() Filled {
@@ -35,17 +36,21 @@ func newFillJob(h *history.History, page event.Span, tried offers, signer run.Si
 		}
 		entries = slices.Clone(entries)
 		refuted := giveBodies(entries, tried)
-		if err := checkHeads(entries, withHeads, runs, refuted); err != nil {
+		confirmed, err := checkHeads(entries, withHeads, runs, refuted)
+		if err != nil {
 			return Filled{err: err}
 		}
 		result := Filled{page: page, tried: tried}
 		var filled event.Spans
 		for _, e := range entries {
-			_, offered := tried[e.Position]
+			o, offered := tried[e.Position]
 			if offered && refuted[e.Position] {
 				result.wrong = append(result.wrong, e)
 			} else if offered && e.Body != nil {
 				filled = filled.Extend(e.Position.Span())
+				if !o.sealed && !confirmed[e.Position] {
+					result.unchecked = result.unchecked.Extend(e.Position.Span())
+				}
 			}
 		}
 		for _, span := range filled {
@@ -75,22 +80,27 @@ func giveBodies(entries []event.Entry, offered offers) (refuted map[event.Positi
 	return refuted
 }
 
-// checkHeads also marks the entries of any author's batch that differs from its sealed head.
-func checkHeads(entries []event.Entry, withHeads []runstore.Item, runs *runstore.Store, refuted map[event.Position]bool) error {
+// checkHeads also marks the entries of any author's batch that differs from its sealed head. It returns those that match theirs.
+func checkHeads(entries []event.Entry, withHeads []runstore.Item, runs *runstore.Store, refuted map[event.Position]bool) (map[event.Position]bool, error) {
+	confirmed := map[event.Position]bool{}
 	for _, it := range withHeads {
 		r, err := runs.Read(it)
 		if errors.Is(err, store.ErrUnreadable) {
-			return err // it may refute an offer
+			return nil, err // it may refute an offer
 		}
 		covered := ledger.Between(entries, it.Span)
 		if err != nil || len(covered) != it.Span.Len() {
 			continue
 		}
-		for _, at := range r.Refutes(covered) {
+		right, wrong := r.CheckAuthors(covered)
+		for _, at := range right {
+			confirmed[at] = true
+		}
+		for _, at := range wrong {
 			refuted[at] = true
 		}
 	}
-	return nil
+	return confirmed, nil
 }
 
 func sameHeader(named, copied event.Event) bool {

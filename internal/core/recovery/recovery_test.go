@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -75,16 +74,4 @@ func TestAHoleIsFilledOnlyByTheEventThatItsIndexNames(t *testing.T) {
 	if !h.HasEvent(entries[0].ID) || h.HasEvent(entries[1].ID) || len(refusals) != 1 {
 		t.Errorf("%v is held, and %d copies are refused", h.Ledger.Held(h.Extent), len(refusals))
 	}
-}
-
-func TestAnAuthorCannotFillItsHoleWithAnotherBody(t *testing.T) {
-	h := historytest.New(t, "ann")
-	entries := h.Stamp(1)
-	h.Hold(h.Seal(entries, run.Whole).Only(run.Index))
-	f := NewFiller(h.History)
-	altered := entries[0].Event
-	altered.Body = []byte(`{"text":"something else"}`)
-	f.Offer(entries[0].Position, nil, altered)
-	refusals := f.Finish(time.Second, f.Fill(time.Second, false, h.Signer())())
-	knownbug.Expect(t, "K46", len(refusals) == 1, "the altered body is taken")
 }

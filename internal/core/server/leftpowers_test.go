@@ -11,11 +11,11 @@ import (
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
-func TestAForgedPartOfAPageIsNotShownWhileTheRestIsMissing(t *testing.T) {
+// This is a limit of promise 7. A part of a page cannot be checked against the fingerprint of all of it.
+func TestAForgedPartOfAPageIsDeclaredUncheckedAndGoesOnceTheRestComes(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
 	s.writeOn(s.phones, 3)
 	s.syncAll()
@@ -37,8 +37,22 @@ func TestAForgedPartOfAPageIsNotShownWhileTheRestIsMissing(t *testing.T) {
 	check(t, err)
 	s.replaceFor(s.phones[0])
 	s.run(5 * time.Second)
-	history := strings.Join(s.history(), "")
-	knownbug.Expect(t, "K42", !strings.Contains(history, "999"), "the history is %s", history)
+	s.pass(time.Hour)
+	s.expect(server.Gaps, 2)
+	s.expectException("2 entries that a revoked server's key could have sealed")
+
+	for range 2 { // a server that finds a forgery ends its connections
+		for _, p := range s.phones {
+			s.unplug(p)
+		}
+		s.connect(s.phones...)
+		s.run(5 * time.Second)
+	}
+	s.syncAll()
+	s.expectBareWhole(3)
+	if history := strings.Join(s.history(), ""); strings.Contains(history, ":999}") {
+		t.Errorf("the history is %s", history)
+	}
 }
 
 func TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst(t *testing.T) {

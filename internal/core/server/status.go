@@ -30,6 +30,7 @@ func (s *Server) Status() Status {
 		RollCall:         s.rollCallWait(),
 		Checkpoint:       s.checkpoints.Standing(),
 		Pending:          s.Pending(),
+		UncheckedBodies:  s.rebuild.filler.Unchecked(),
 		KeyClashes:       s.writes.sequencer.KeyClashes(),
 		Pages:            report.PagesOf(s.history),
 		Mirrors:          report.MirrorsOf(s.history, s.clients, s.cfg.Identity.Cert.Key),

@@ -73,19 +73,22 @@ func (r Run) withHeads(c *chains) (Run, error) {
 	return r, r.CheckParts()
 }
 
-// Refutes lists those of the given entries, which are the run's own from first to last, whose author's chain
-// is complete and does not match the sealed head.
-func (r *Run) Refutes(entries []event.Entry) []event.Position {
-	var wrong []event.Position
+// CheckAuthors compares each author's chain with its sealed head. The entries must be the run's own, from first to last.
+// It returns the positions in the chains that match, and in those that do not. A chain that lacks a body is in neither.
+func (r *Run) CheckAuthors(entries []event.Entry) (right, wrong []event.Position) {
 	c := chainsOf(entries)
 	for chain := c.entities; chain < len(c.members); chain++ {
 		sealed := r.headOf(c, chain)
-		if sealed == nil || !c.complete(chain) || bytes.Equal(sealed, c.head(chain)) {
+		if sealed == nil || !c.complete(chain) {
 			continue
 		}
+		verdict := &wrong
+		if bytes.Equal(sealed, c.head(chain)) {
+			verdict = &right
+		}
 		for _, i := range c.members[chain] {
-			wrong = append(wrong, entries[i].Position)
+			*verdict = append(*verdict, entries[i].Position)
 		}
 	}
-	return wrong
+	return right, wrong
 }

@@ -134,11 +134,11 @@ func TestSliceWithAnEditedBodyIsRefused(t *testing.T) {
 func TestAuthorHeadsRefuteAnEditedResend(t *testing.T) {
 	p := newPage()
 	witness := p.run.Only(run.Naming)
-	if wrong := witness.Refutes(p.entries); len(wrong) != 0 {
+	if right, wrong := witness.CheckAuthors(p.entries); len(wrong) != 0 || len(right) != len(p.entries) {
 		t.Fatalf("refuted the true entries at %v", wrong)
 	}
 	p.entries[4].Body = []byte(`{"n":99}`)
-	if wrong := witness.Refutes(p.entries); len(wrong) != 4 || wrong[1] != p.entries[4].Position {
+	if _, wrong := witness.CheckAuthors(p.entries); len(wrong) != 4 || wrong[1] != p.entries[4].Position {
 		t.Fatalf("refuted %v, not the second author's four entries", wrong)
 	}
 }
