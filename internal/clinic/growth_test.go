@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/model/event"
 )
@@ -135,23 +133,14 @@ func folding(t *testing.T, tell func(*clinictest.Story, int), n int) func() time
 	return func() time.Duration {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		start := threadTime(t)
+		start := cpuTime(t)
 		p, err := held.Patient("P")
 		if err != nil {
 			t.Fatal(err)
 		}
 		held.Describe(p.Timeline)
-		return threadTime(t) - start
+		return cpuTime(t) - start
 	}
-}
-
-// threadTime leaves out the time spent waiting for a core, which changes as other packages' tests start and end.
-func threadTime(t *testing.T) time.Duration {
-	var used unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
-		t.Fatal(err)
-	}
-	return time.Duration(used.Nano())
 }
 
 // Sixteen times the input takes 256 times as long by the square. A quarter of that is allowed.

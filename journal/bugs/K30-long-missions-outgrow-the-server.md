@@ -30,4 +30,4 @@ A straight line through those gives about 800 MiB at the full 16.8 million. In a
 
 **The disk grew instead (N295).** In the second run the file cache held at 11 GB, beside a store of 1.6 GB, while photos came at about 30 a second. There were 3,501 files for 752 pages.
 
-**The test failed once,** with 81 MiB, on a busy machine. It collected only once before each reading, which leaves pooled buffers to be counted as the server's. That is the likely cause. It now collects twice, with the same limit.
+**The test failed once,** with 81 MiB, on a busy machine. It collected only once before each reading, which leaves pooled buffers to be counted as the server's. That is the likely cause. A second collection hid those buffers, which are real memory, so the test now runs on one core and counts them again. It reads 47 MiB of the 80 allowed.

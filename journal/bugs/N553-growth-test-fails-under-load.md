@@ -6,4 +6,4 @@
 
 **Fix.** It takes the processor time of the fold's thread. The sizes, the ratio and the floor are the same.
 
-**Test.** `TestNoFoldGrowsWithTheSquareOfItsChart`. **Cost.** It needs Linux or macOS.
+**Test.** `TestNoFoldGrowsWithTheSquareOfItsChart`. On Windows it takes the time of the whole process.

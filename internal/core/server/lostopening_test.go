@@ -98,3 +98,22 @@ func TestARetiringPhoneHandsOverRecordsOfALostTermThroughReview(t *testing.T) {
 		t.Error("the record has gone with the phone")
 	}
 }
+
+// This is why the outside check accepts an unknown author while a damaged disk is being mended.
+func TestADiskThatHasLostAnEnrolmentStillShowsThatPhonesRecords(t *testing.T) {
+	s, phones := working(t, "a", "b", "c")
+	enrolledIn := s.server.Term()
+	s.restart()
+	s.wake(phones...)
+	id := s.allergy(phones[2])
+	loseOpening(s.store, enrolledIn)
+	s.restart()
+	s.run(3 * time.Second)
+	if _, named := s.server.Roster().Member(id.Phone); named || !s.server.Has(id) {
+		t.Fatalf("the author is known: %v, and the record is held: %v", named, s.server.Has(id))
+	}
+	s.wake(phones...)
+	if author, _ := s.server.Roster().Member(id.Phone); author.Name != "c" {
+		t.Errorf("with the phones back, the author is %q", author.Name)
+	}
+}

@@ -13,11 +13,11 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// dropServer gives how much memory the server had, apart from its disk.
+// dropServer gives how much memory the server had, apart from its disk. That includes pooled buffers, which outlive the
+// first collection and not the second.
 func (s *site) dropServer() int {
 	live := func() int {
 		runtime.GC()
-		runtime.GC() // what is in a sync.Pool outlives one, and would be taken for the server's
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
@@ -31,6 +31,8 @@ func (s *site) dropServer() int {
 // Each day has a page of ordinary records with some photos among them, and a page of photos alone.
 func TestALongMissionWithPhotosDoesNotStayInMemory(t *testing.T) {
 	const page, days, size, most = 8, 12, 1 << 20, 80 << 20
+	// A sync.Pool keeps a buffer for each core that this one goroutine happens to visit, so give it one core.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	roomy := onRequest
 	roomy.Budget = 4 << 30
 	s := newSite(t, server.Config{PageSize: page}, slices.Repeat([]phone.Config{roomy}, 3)...)
@@ -51,7 +53,9 @@ func TestALongMissionWithPhotosDoesNotStayInMemory(t *testing.T) {
 	if st := s.server.Status(); st.Events != 2*page*days || st.Unsafe > 0 {
 		t.Fatalf("%d events, of which %d are not safe", st.Events, st.Unsafe)
 	}
-	if held := s.dropServer(); held > most {
+	held := s.dropServer()
+	t.Logf("the server has %d MiB", held>>20)
+	if held > most {
 		t.Errorf("after %d MiB of photos, the server has %d MiB in memory", days*(2+page), held>>20)
 	}
 }

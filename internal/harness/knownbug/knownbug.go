@@ -17,12 +17,6 @@ func Expect(t testing.TB, id string, kept bool, format string, args ...any) {
 	if kept && !strict() {
 		t.Fatalf("known bug %s no longer shows: make this an ordinary test, and take the bug out of the README", id)
 	}
-	Sometimes(t, id, kept, format, args...)
-}
-
-// Sometimes is Expect for a race, which one run may miss.
-func Sometimes(t testing.TB, id string, kept bool, format string, args ...any) {
-	t.Helper()
 	if kept {
 		return
 	}

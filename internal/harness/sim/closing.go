@@ -84,18 +84,19 @@ func (w *World) finishClosing() error {
 }
 
 // replaceLostClosers is the step in docs/closing.md for phones that have shares which only the server that first closed the
-// mission may take: if that one is lost, revoke it and close again. It reports whether the step applied.
+// mission may take: if that one is lost, revoke it and close again. It reports whether the step applied. It does not if any other
+// phone is waiting too, since the revocation might end that wait by chance, and hide its cause.
 func (w *World) replaceLostClosers() (applied bool) {
 	chief := w.chief()
 	if chief == nil {
 		return false
 	}
 	known := chief.core.Roster()
-	hasScraps := func(d *device) bool {
+	hasNoScraps := func(d *device) bool {
 		coded := d.app.engine.Shares().Holdings().Spans().Minus(known.Archived()).Minus(known.Salvaged())
-		return len(coded.Intersect(known.WrittenOff().Union(known.Void()))) > 0
+		return len(coded.Intersect(known.WrittenOff().Union(known.Void()))) == 0
 	}
-	if !slices.ContainsFunc(w.members(chief), hasScraps) {
+	if slices.ContainsFunc(w.unerased(chief), hasNoScraps) {
 		return false
 	}
 	for _, act := range slices.Clone(known.Acts()) {
@@ -120,6 +121,11 @@ func (w *World) isRunning(key trust.Key) bool {
 	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && m.id.Cert.Key == key })
 }
 
+// unerased is the phones that have yet to erase themselves. A copy of a phone is not retired with its original.
+func (w *World) unerased(chief *leader) []*device {
+	return slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] })
+}
+
 // awaitErasures has the operator go through the steps again until every phone has erased itself.
 func (w *World) awaitErasures() error {
 	return w.waitFor(2*patience, func() error {
@@ -131,8 +137,7 @@ func (w *World) awaitErasures() error {
 			w.replaceServer()
 			return fmt.Errorf("%w: no server is stamping", check.ErrWaited)
 		}
-		// A copy is not retired with its original.
-		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] })
+		left := w.unerased(chief)
 		if len(left) == 0 {
 			return nil
 		}

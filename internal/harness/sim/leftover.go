@@ -68,9 +68,15 @@ func (l *leader) countsOnlyWhatWaits(inHistory map[event.ID]bool) error {
 			return nil
 		}
 	}
-	forged := w.withheldByForgers(l.core.Roster()).Intersect(void).Len() // a forgery may be all that is left to say which events those had
+	// A forgery may be all that is left to say which event a position had.
+	forged := w.withheldByForgers(l.core.Roster()).Intersect(void).Minus(l.core.Roster().Salvaged())
+	for _, d := range w.living() {
+		if !d.disk.truth.Forges && d.app.engine.Status().Online {
+			forged = forged.Minus(d.disk.truth.Indexed())
+		}
+	}
 	for _, exception := range status.Except {
-		if count, _, ok := strings.Cut(exception, " entries that a revoked server stamped"); ok && must(strconv.Atoi(count)) > forged {
+		if count, _, ok := strings.Cut(exception, " entries that a revoked server stamped"); ok && must(strconv.Atoi(count)) > forged.Len() {
 			return fmt.Errorf("%w: the history has every void event, and excepts %s", check.ErrWaited, exception)
 		}
 	}

@@ -26,6 +26,9 @@ func (s *site) expectDue(when string, want bool, keys ...string) {
 		var chart string
 		s.eventually(func() string {
 			chart = s.do(request{path: v1 + "charts/patient/" + key + "?partial"}).Body.String()
+			if !want && strings.Contains(chart, `"due":[{`) { // a rebuild may add doubt, and never take it away
+				s.t.Errorf("%s, %s is %s", when, key, chart)
+			}
 			if strings.Contains(chart, `"state":"rebuilding"`) {
 				return "the rebuild goes on: " + chart
 			}

@@ -56,6 +56,17 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 	return d
 }
 
+// Indexed is the positions that the disk's intact runs name.
+func (d *Disk) Indexed() event.Spans {
+	var positions []event.Span
+	for _, entries := range d.runs {
+		for i := range entries {
+			positions = append(positions, entries[i].Position.Span())
+		}
+	}
+	return event.SpansOf(positions...)
+}
+
 // Enrolments is every phone that has ever had a disk.
 func (r *Record) Enrolments() (phones []event.PhoneID) {
 	for _, d := range r.disks {
