@@ -10,6 +10,6 @@
 
 **The same mistake elsewhere.** An excluded run that was forged or damaged on its phone was never examined, and so never released. The phone now holds it to its seal when it is asked for it, and deletes it as it would any other. See also [N281](N281-forged-run-blocks-erasure.md).
 
-**Tests.** `closing_void_test.go`, and the story `closing-with-too-few-void-shares`. The simulator has lost its excuses for void shares, void indexes, forgers, and shares of a term with no opening. One is left: [N280](N280-term-with-no-opening-at-the-close.md).
+**Tests.** `closing_void_test.go`, and the story `closing-with-too-few-void-shares`. The simulator has lost its excuses for void shares, void indexes, forgers, and shares of a term with no opening. The last went with [N280](N280-term-with-no-opening-at-the-close.md).
 
 **Cost.** Those symbols and indexes are on the server alone, and in no archive or copy. The store has a new key, `sv`. The server keeps in memory each excluded run that lacks bodies.

@@ -14,4 +14,4 @@
 
 **Cost.** Which event the void position had may then be known to that server alone.
 
-**Not done.** [N420](N420-leaver-with-a-void-index.md), where there is nothing to write off.
+**See also** [N420](N420-leaver-with-a-void-index.md), where there is nothing to write off.

@@ -1,6 +1,6 @@
-# N540, and N542 to N544. Four drawn schedules that still fail
+# N540, and N542 to N544. Four drawn schedules that failed
 
-**Found by** the simulator, in 50,000 fresh schedules. **Open.** Each also fails on the code from before this release's last fixes. The stories are in `sim/testdata/known`, and their tests are expected to fail.
+**Found by** the simulator, in 50,000 fresh schedules. **Fixed.** The stories are in `sim/testdata`.
 
 | Id | Seed | It shows |
 | --- | --- | --- |
@@ -16,4 +16,11 @@
 **N540's fix.** A line becomes unheard only if a new boot declares writes that the server lacks. A reload with an empty outbox changes nothing. One with unsent writes leaves the site `caught-up`
 until they are in, which is true: their age is not known. `TestANewBootIsUnheardUntilItsWritesAreIn` has both cases.
 
-**N542 to N544** have not been diagnosed, and no fix has been tried.
+**N542 had two causes.** A revoked phone was asked only for whole runs. If it had just an index, the server counted the void position and never learnt which event it was.
+The same mistake was worse for a phone that had a page's essentials or slices: those bodies never came to review. It is now asked for each form (`TestARevokedPhonesVoidEssentialsComeToReview`, and the story `revoked-phone-with-a-void-index`).
+
+We expected that to end seed 94017615 too, and it did not. There the only sign of the entry was the revoked server's own report, from when it had been a spare. It can be asked nothing more, and no replacement would ever hear that report, so it no longer counts (`revoked-spare-reported-a-void-entry`).
+
+**N543.** A page was sealed in parts, and a phone had a sound share of one and a forged share of another. The server asked whether all had come proved, or all doubted. `Pile.Gave` now lets each position be either.
+
+**N544 was the simulator's fault.** It asked a phone to sync, and the leader then learnt that the phone had been revoked. A revoked phone is rightly given no sync. The wait now ends for a phone that the leader's roster calls revoked, and for no other.
