@@ -126,7 +126,10 @@ var mutants = []struct {
 	{"lists: an old one passes for fresh", check.ErrHidden, []edit{{"core/lists/lists.go", "if a.version > l.basis.version {", "if false {"}}},
 	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Member.Retiring", ""}}},
 	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.schedule.after = 0 //", "	p.runStore.DeleteWithheld(p.excluded().Marks)\n	p.schedule.after = 0 //"}}},
-	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},
+	{"a phone believes any server", check.ErrStranger, []edit{
+		{"core/phone/link.go", "case !m.Cert.From(p.id.Site):", "case false:"},
+		{"core/phone/link.go", "case !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("},
+	}},
 	{"a server believes any phone", check.ErrStranger, []edit{{"core/admission/gate.go", "return key.Signed(", "return true || key.Signed("}}},
 	{"a seal is not checked", check.ErrStranger, []edit{
 		{"format/run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
