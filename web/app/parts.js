@@ -80,6 +80,6 @@ export function patientHeading(patient) {
     h("p", {}, dotted(sex && capital(sex), age && `age ${age}`, group)),
     patient.rivals && h("p", { class: "allergies" }, "This wristband may be on more than one person"),
     patient.allergies.length > 0 && h("p", { class: "allergies" }, `Allergic to ${substances(patient)}`),
-    patient.no_known_allergies && h("small", {}, "No known allergies"),
+    patient.no_known_allergies && h("small", {}, "No known drug allergies"),
   );
 }

@@ -99,7 +99,7 @@ func DescribeAllergy(r *record.Record) string {
 	if isWithdrawn(r) {
 		title = "Not a current allergy:"
 	} else if a.IsDenial() {
-		return "No known allergies"
+		return "No known drug allergies"
 	}
 	clinical, verification := AllergyStatus(r)
 	remarks := words.Joined(", ", a.Reaction, a.Severity, strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))

@@ -104,14 +104,14 @@ func (o *order) nextOfCourse(ofDrug []*dose) int64 {
 // beside it, such as a top-up or an evening's other amount, does not delay it.
 func (o *order) waitsAfter(d *dose) bool {
 	replaced := d.order != nil && (d.order.Stopped || d.order.record.Struck || d.order.EndsAt != 0 && d.order.EndsAt <= o.StartsAt)
-	sameRoute := compareRoutes(d.asOrdered().Route, o.Route) == agree
+	route := compareRoutes(d.asOrdered().Route, o.Route)
 	switch {
 	case d.At <= o.Time:
-		return sameRoute || replaced // a drug is often switched from one route to another
+		return route != differ || replaced // a drug is often switched from one route to another
 	case d.order == nil:
-		return sameRoute && !d.isExtra()
+		return route == agree && !d.isExtra()
 	}
-	return sameRoute && (replaced || o.sameRegimen(&d.order.Prescription))
+	return route == agree && (replaced || o.sameRegimen(&d.order.Prescription))
 }
 
 // isExtra reports whether staff have said that the dose is under no order.

@@ -144,10 +144,11 @@ func fitOf(d *dose, o *order) fit {
 	}
 	route := compareRoutes(d.Route, o.Route)
 	outsidePeriod := o.StartsAt > d.At+max(o.interval()/2, onTime) || o.EndsAt != 0 && o.EndsAt <= d.At
+	otherManner := d.Rate != "" && o.Rate == "" || d.Rate == "" && o.Shape == Infusion // one is a bolus, and the other is not
 	switch {
 	case route == differ:
 		return noFit
-	case route == mayAgree || outsidePeriod || d.name.key != o.drugKey || (d.Rate != "") != (o.Rate != ""):
+	case route == mayAgree || outsidePeriod || d.name.key != o.drugKey || otherManner:
 		return nearFit
 	case compareAmounts(d.Dose.Dose, o.Dose) == agree:
 		return exactFit

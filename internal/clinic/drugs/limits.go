@@ -39,6 +39,21 @@ func (t *Table) limitsOf(drug *name, route string) []limit {
 	return slices.DeleteFunc(slices.Clone(t.limits[drug.key]), func(l limit) bool { return compareRoutes(l.route, route) == differ })
 }
 
+// checkLimits compares one dose, and the total in a day by a route, with some limits. The order may be nil.
+func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(route string) amount) (warnings []string) {
+	if len(limits) > 0 && o != nil && o.Shape == Infusion {
+		return []string{"This drug has a maximum dose, and an infusion is not checked against it."}
+	}
+	for _, l := range limits {
+		given := one
+		if l.daily {
+			given = inADay(l.route)
+		}
+		warnings = append(warnings, l.check(given, kg))
+	}
+	return warnings
+}
+
 // check compares an amount with the limit, for a patient of a weight in kg, which is zero if it is not known.
 // It gives a warning if the amount is over the limit or could not be compared with it.
 func (l limit) check(given amount, kg float64) string {
@@ -94,7 +109,7 @@ func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []strin
 		return []string{"“" + drug + "” is not in the site's table of drugs. Its amount is not checked, and an allergy to it may be missed."}
 	}
 	for _, l := range t.limitsOf(name, route) {
-		notes = append(notes, "Checked against "+l.source+".")
+		notes = append(notes, "Record checks a dose against "+l.source+".")
 	}
 	if len(notes) == 0 {
 		notes = append(notes, "The site has set no maximum dose for "+words.Joined(" ", drug, route)+", so nothing checks that the amount is safe.")

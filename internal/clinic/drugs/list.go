@@ -163,7 +163,10 @@ func (l *List) readDoses() {
 func (d *dose) asOrdered() Dose {
 	full := d.Dose
 	if o := d.order; o != nil {
-		full.Drug, full.Dose, full.Route = cmp.Or(full.Drug, o.Drug), cmp.Or(full.Dose, o.Dose), cmp.Or(full.Route, o.Route)
+		full.Drug, full.Route = cmp.Or(full.Drug, o.Drug), cmp.Or(full.Route, o.Route)
+		if o.Shape != Infusion { // whose amount is the whole bag's
+			full.Dose = cmp.Or(full.Dose, o.Dose)
+		}
 	}
 	return full
 }

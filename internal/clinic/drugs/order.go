@@ -95,9 +95,9 @@ type Order struct {
 func (o Order) Open() bool { return !o.Stopped && !o.Completed }
 
 // Current reports whether the order belongs on a drug list at a time. One that is past its end does not, unless it
-// still has a dose that nobody recorded, or is an infusion that nobody stopped.
+// has a dose that nobody recorded, is an infusion that nobody stopped, or matches an allergy.
 func (o Order) Current(now int64) bool {
-	return o.Open() && (o.EndsAt == 0 || now < o.EndsAt || o.DueState != DueNo || o.RunningSince != 0)
+	return o.Open() && (o.EndsAt == 0 || now < o.EndsAt || o.DueState != DueNo || o.RunningSince != 0 || o.Allergy != "")
 }
 
 // LapsedAt reports whether the order was open until a discharge.
@@ -172,7 +172,7 @@ func (p *Prescription) readPeriod(start, end gjson.Result, zone *time.Location) 
 func (p *Prescription) settleShape() {
 	switch {
 	case p.Shape != "":
-	case p.Rate != "":
+	case p.Rate != "" && p.EveryH == 0: // with an interval, it is how fast to give each dose
 		p.Shape = Infusion
 	case p.MinEveryH > 0 || saysAsNeeded(p.Drug+" "+p.Dose+" "+p.Route):
 		p.Shape = AsNeeded

@@ -24,7 +24,8 @@ func (l *List) markUnknown() {
 		if o.Shape == UnknownShape && o.Open() && !o.OnHold {
 			o.DueState, o.UnknownWhy = DueUnknown, WhyTiming
 		}
-		o.unfiled = slices.DeleteFunc(o.unfiled, func(d *dose) bool { return o.DueState != DueYes || d.At <= o.ownDose })
+		awaitsDose := o.DueState == DueYes || o.Shape == Once && o.Open()
+		o.unfiled = slices.DeleteFunc(o.unfiled, func(d *dose) bool { return !awaitsDose || d.At <= o.ownDose })
 		switch {
 		case l.mayHaveLostDose(o, loss):
 			o.doubt(WhyLost)

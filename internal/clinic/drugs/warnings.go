@@ -52,14 +52,8 @@ func (l *List) warnOfOrder(o *order, kg float64) []string {
 	if one.exceeds(parseAmount(o.MaxDaily)) {
 		warnings = append(warnings, "One dose is more than the maximum for 24 hours.")
 	}
-	for _, limit := range l.table.limitsOf(o.name, o.Route) {
-		if limit.daily {
-			warnings = append(warnings, limit.check(daily, kg))
-		} else {
-			warnings = append(warnings, limit.check(one, kg))
-		}
-	}
-	if i := slices.IndexFunc(l.byDrug[o.drugKey], (*order).Open); i >= 0 {
+	warnings = append(warnings, checkLimits(l.table.limitsOf(o.name, o.Route), o, kg, one, func(string) amount { return daily })...)
+	if i := slices.IndexFunc(l.byDrug[o.drugKey], func(other *order) bool { return other.Current(o.Time) }); i >= 0 {
 		warnings = append(warnings, "There is already an open order for "+l.byDrug[o.drugKey][i].Text+".")
 	}
 	return warnings
@@ -71,26 +65,26 @@ func (l *List) warnOfDose(d *dose, kg float64) []string {
 	warnings := append(l.allergyWarnings(full.Drug), l.notToBeGiven(d), cmp.Or(l.tooSoon(d), l.notBegun(d)))
 	limits := l.table.limitsOf(d.name, full.Route)
 	if o := d.order; o != nil {
-		if compareAmounts(full.Dose, o.Dose) != agree || compareAmounts(d.Rate, o.Rate) != agree {
-			warnings = append(warnings, "The order is for "+cmp.Or(o.Rate, o.Dose)+", and this is "+cmp.Or(d.Rate, full.Dose)+".")
-		}
+		warnings = append(warnings, cmp.Or(notAsOrdered(full.Dose, o.Dose), notAsOrdered(d.Rate, o.Rate)))
 		if most := parseAmount(o.MaxDaily); most.unit != "" {
 			limits = append(limits, limit{most: most, daily: true, source: "the order's maximum of " + o.MaxDaily})
 		} else if o.MaxDaily != "" {
 			warnings = append(warnings, "The order's maximum of “"+o.MaxDaily+"” was not understood, so this was not checked against it.")
 		}
 	}
-	for _, limit := range limits {
-		if limit.daily {
-			warnings = append(warnings, limit.check(l.busiestDay(d, limit.route), kg))
-		} else {
-			warnings = append(warnings, limit.check(parseAmount(full.Dose), kg))
-		}
-	}
+	inADay := func(route string) amount { return l.busiestDay(d, route) }
+	warnings = append(warnings, checkLimits(limits, d.order, kg, parseAmount(full.Dose), inADay)...)
 	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
 		warnings = append(warnings, "This may be a dose of the order for "+candidates[i].Text+". If so, go back and press Give beside that order.")
 	}
 	return warnings
+}
+
+func notAsOrdered(given, ordered string) string {
+	if compareAmounts(given, ordered) == agree {
+		return ""
+	}
+	return "The order is for " + ordered + ", and this is " + given + "."
 }
 
 func (l *List) allergyWarnings(drug string) (warnings []string) {

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"strings"
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
@@ -99,7 +100,7 @@ func instruction(o drugs.Prescription) object {
 		{"timing", object{{"repeat", append(repeat, member{"boundsPeriod", bounds})}, {"code", concept(o.UnreadEvery)}}},
 		{"asNeededBoolean", when(asNeeded && o.Indication == "", true)},
 		{"asNeededCodeableConcept", when(asNeeded, concept(o.Indication))},
-		{"doseAndRate", list{object{{"doseQuantity", when(o.Dose != o.Rate, plainQuantity(o.Dose))}, {"rateQuantity", plainQuantity(o.Rate)}}}},
+		{"doseAndRate", list{object{{"doseQuantity", when(o.Dose != o.Rate && strings.Count(o.Dose, " ") <= 1, plainQuantity(o.Dose))}, {"rateQuantity", plainQuantity(o.Rate)}}}},
 		{"maxDosePerPeriod", when(most != nil, object{{"numerator", most}, {"denominator", plainQuantity("24 h")}})},
 	}
 }

@@ -70,7 +70,7 @@ function identity(paper) {
     line(dotted(triage.category && `Triage ${triage.category}${triage.disputed ? " (disputed)" : ""}`, group)),
     listed.length > 0
       ? h("p", { class: "allergies" }, `Allergic to ${listed.join(", ")}`)
-      : line(paper.no_known_allergies ? "No known allergies." : "No allergy is recorded. Ask the patient."),
+      : line(paper.no_known_allergies ? "No known drug allergies." : "No allergy is recorded. Ask the patient."),
   );
 }
 

@@ -1,0 +1,65 @@
+package drugs_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAnAllergyAgainstAnOpenOrderStaysUntilItIsCorrectedOrDecided(t *testing.T) {
+	for _, c := range []struct{ kind, body, alerts string }{
+		{"acknowledge", `{"alert":"ALERT","by":"Li"}`, "allergy"},
+		{"acknowledge", `{"alert":"ALERT","decision":"go on"}`, "allergy"},
+		{"allergy", `{"substance":"NKDA"}`, "allergy"},
+		{"acknowledge", `{"alert":"ALERT","by":"Li","decision":"go on"}`, ""},
+		{"correction", `{"target":"ALLERGY"}`, ""},
+		{"drug_order", `{"stop":"ORDER"}`, ""},
+	} {
+		w := newWard(t)
+		order := w.write("drug_order", `{"drug":"amoxicillin","every_h":8}`)
+		allergy := w.write("allergy", `{"substance":"penicillin"}`)
+		p := w.chart()
+		w.expect("the marks", []any{p.Alerts[0].Hazard, p.Orders[0].Allergy, p.Due[0].Allergy}, []any{true, "penicillin", "penicillin"})
+		w.write(c.kind, "%s", strings.NewReplacer("ALERT", p.Alerts[0].ID, "ALLERGY", allergy.String(), "ORDER", order.String()).Replace(c.body))
+		w.expect(c.body, w.alerts(), c.alerts)
+	}
+}
+
+func TestStoppingAnOrderDoesNotUndoADoseThatWasGivenDespiteAnAllergy(t *testing.T) {
+	for allergyFirst, want := range map[bool]string{true: "allergy", false: ""} {
+		w := newWard(t)
+		if allergyFirst {
+			w.write("allergy", `{"substance":"penicillin"}`)
+		}
+		order := w.write("drug_order", `{"drug":"amoxicillin","every_h":8}`)
+		w.write("drug_dose", `{"order":%q}`, order)
+		if !allergyFirst {
+			w.write("allergy", `{"substance":"penicillin"}`)
+		}
+		w.expect("while it is open", w.alerts(), "allergy")
+		w.write("drug_order", `{"stop":%q}`, order)
+		w.expect("once it is stopped", w.alerts(), want)
+	}
+}
+
+func TestADenialIsNoAllergy(t *testing.T) {
+	for fields, denies := range map[string]bool{
+		`"substance":"NKDA"`: true, `"substance":"N.K.D.A."`: true, `"code":{"coding":[{"display":"No known allergy"}]}`: true,
+		`"substance":"unknown"`: false, `"substance":"none","reaction":"rash"`: false, `"substance":"NKDA, but latex"`: false,
+	} {
+		w := newWard(t)
+		w.write("allergy", `{%s}`, fields)
+		p := w.chart()
+		w.expect(fields, []bool{len(p.Allergies) == 0, p.NoKnownAllergies}, []bool{denies, denies})
+		w.write("allergy", "")
+		w.expect(fields+", beside an allergy that is missing", w.chart().NoKnownAllergies, false)
+	}
+}
+
+func TestAFormWarnsOfAShortNameOrSaysThatItDidNotKnowIt(t *testing.T) {
+	w := newWard(t)
+	w.warns("", "drug_order", `{"drug":"Fluclox"}`)
+	w.write("allergy", `{"substance":"penicillin"}`)
+	for drug, want := range map[string]string{"Amox": "Allergic to", "Pen V": "Allergic to", "Fluclox": "was not recognised", "ketamine": ""} {
+		w.warns(want, "drug_order", `{"drug":%q}`, drug)
+	}
+}
