@@ -18,7 +18,7 @@
 
 **A safe write that is sent again to an older leader** counts at its lower stamp, and so moves before its predecessor. Where that leader has three phones this is the case above: swap which server was asked first, and no node sees a difference. The chart has an alert (`TestAWriteThatHasMovedBeforeItsPredecessorRaisesAnAlert`).
 
-Where it has no phones I tried opening a new term before such a write, as a leader that has lost its spare does. `TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace` then passed, and I did not keep it. It fails again if the replacement starts after that term. And a lone server would open a term, and lose its roll call, each time that its phones slept and a monitor wrote, which soon uses up the eight terms that a write can name. That test is still expected to fail.
+Where it has no phones I tried opening a new term before such a write, as a leader that has lost its spare does. `TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace` then passed, and I did not keep it. It fails again if the replacement starts after that term. And a lone server would open a term, and lose its roll call, each time that its phones slept and a monitor wrote, which soon uses up the eight terms that a write can name. This is now a stated limit of promise 3, and `TestAWriteThatTwoLeadersStampedIsListedOnceAtItsLowerStampAndShowsBoth` has replaced that test.
 
 **Why no rule can keep its place.** Leaders A and B each have three phones, and have not heard of each other. A has the lower term. They end with one event X at each, and P before it at B.
 Either the caller sent P and X to B, and then X again to A; or X to A, and then P and X again to B. Every write was safe before the next was sent. The order is P, X in the first, and X, P in the second.

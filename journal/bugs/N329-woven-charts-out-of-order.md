@@ -15,5 +15,5 @@ A merged chart was out of order in the same way, with needless disputes.
 
 **On an app** it went on, for an event that is the last of its chain and whose phone had restarted since. [N410](N410-app-never-asked-where-a-late-record-goes.md)'s fix has the server tell it.
 
-**What is left.** An app that has the event from a sync, and has not reached a server since, lists it last. It has [N362's alert](N361-import-undoes-the-order-of-a-late-stamp.md#n362-open), unless the phone's clock was set back too.
-`TestAnAppPlacesALateRecordThatIsAloneInItsChain` is expected to fail.
+**The rest.** An app that had the event from a sync, and had not reached a server since, listed it last. The server now notes on such an event where it goes: see [the design](../imports-keep-their-order.md).
+The tests are `TestALateRecordThatIsAloneInItsChartSaysWhereItGoes` and `TestAnAppPlacesALateRecordThatIsAloneInItsChain`.

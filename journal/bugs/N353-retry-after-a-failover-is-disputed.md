@@ -1,6 +1,6 @@
 # N353. A retry after a failover can put a safe API write in dispute with the one before it
 
-**Found by** an independent tester (a model). It is the price of the last fix of [K15](K15-later-write-listed-first.md). **Open: no fix is possible without the silent case.**
+**Found by** an independent tester (a model). It is the price of the last fix of [K15](K15-later-write-listed-first.md). **A stated limit of promise 6: no fix is possible without the silent case.**
 
 **It shows** when red and then green are safe, the server is lost, and green is sent again with no `Lifeboat-After` to a replacement that knows of neither. Once the site is whole the chart is red, with a `triage` alert.
 
@@ -11,4 +11,4 @@ Only the two servers' clocks tell the two apart, and with B's shifted they are t
 
 **To avoid it,** send `Lifeboat-After`. A new triage settles it.
 
-**Test.** `TestAWriteThatIsSentAgainToAServerThatKnowsOfNoneStillReplacesTheOneBefore` is expected to fail.
+**Test.** `TestAWriteThatIsSentAgainToAServerThatKnowsOfNoneIsInDisputeWithTheOneBefore`.
