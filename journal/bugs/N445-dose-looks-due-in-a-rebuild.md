@@ -1,6 +1,6 @@
 # N445. In a rebuild, a dose in a page that has not come can look due
 
-**Found by** a review of N315's fix, and then shown in a test. **Open.**
+**Found by** a review of N315's fix, and then shown in a test. **Fixed.**
 
 **It shows** while the site is `rebuilding`, if no index names the dose yet. The order is due, with no `lost` alert, on a `?partial` read and on an app that never had the dose.
 The chart says that it may lack anything, and the board that records are being gathered. A plain read waits, or gives an early chart, whose orders have `doses_unknown`.
@@ -17,6 +17,7 @@ It was not kept, for three reasons:
 
 `KnownSince` does not serve either. It needs a time from which the chart has everything, and a chart that is not early has none, so it would blank every order. It also acts on one read of a chart, and not on the boards or the app.
 
-A fix needs a doubt with no alert, which the app is told of and drops as pages come.
+**Fix.** While a chart is `rebuilding`, whether its doses are due is `unknown`, with no alert. They stay on the board under `due_unknown`, with their times, so none is hidden.
+The app applies that as it draws, and the API folds its listed rows again once, when the rebuild ends.
 
-**Test.** `TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose`, expected to fail.
+**Test.** `TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose`.

@@ -101,6 +101,9 @@ func (l *List) newOrder(r *record.Record) *order {
 	r.Closely(func() { o.Prescription = ReadOrder(r) })
 	o.name = l.table.drug(o.Drug)
 	o.Text, o.Unchecked, o.drugKey = o.inWords(), !o.name.listed, o.name.key
+	if o.Shape == Once {
+		o.Text += " once"
+	}
 	o.Due, o.DueState = 1, DueNo
 	o.earliest = min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, r.At()))
 	return o

@@ -16,7 +16,7 @@ func TestAnOrdersShapeIsReadFromAnyOfItsForms(t *testing.T) {
 		return `"resourceType":"MedicationRequest","dosageInstruction":[{` + dosage + `}]`
 	}
 	for _, c := range []struct{ fields, want string }{
-		{`"dose":"5 mg"`, "once, yes: x 5 mg"},
+		{`"dose":"5 mg"`, "once, yes: x 5 mg once"},
 		{`"every_h":4`, "scheduled, yes: x every 4 h"},
 		{`"every_h":8,"rate":"100 ml/h"`, "scheduled, yes: x at 100 ml/h every 8 h"},
 		{`"dose":"5 mg PRN","every_h":4`, "as_needed, no: x 5 mg PRN as needed, at least 4 h apart"},

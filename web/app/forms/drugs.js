@@ -29,8 +29,8 @@ function drugFields({ allergies }, route) {
   };
   void call("drugNames", {}).then((all) => fill(names, ...all.map((value) => h("option", { value }))));
   const name = text("drug", "Drug", { ...required, list: names.id });
-  const fields = h("div", { oninput }, name, names, choice("route", "Route", routes, route));
-  return { fields, coverage };
+  const fields = h("div", { oninput }, name, names, choice("route", "Route", routes, route), coverage);
+  return fields;
 }
 
 /**
@@ -86,8 +86,7 @@ export function orderForm(chart) {
   shape.addEventListener("input", ({ target }) =>
     fill(ofShape, shapes[/** @type {HTMLInputElement} */ (target).value]),
   );
-  const drug = drugFields(chart, { required: true });
-  const fields = [drug.fields, shape, ofShape, drug.coverage];
+  const fields = [drugFields(chart, { required: true }), shape, ofShape];
   return chartForm(chart, { title: "Drug order", kind: "drug_order", fields, prepare: prepareOrder });
 }
 
@@ -116,9 +115,8 @@ function doseFields(chart, order) {
   if (order?.shape === "infusion")
     return [orderCard(order), text("rate", rateLabel, { value: order.running_rate ?? order.rate })];
   if (order) return [orderCard(order), text("dose", amountLabel, { value: order.dose })];
-  const drug = drugFields(chart, { required: false });
   const extra = chart.orders.length > 0 && tick("extra", "An extra dose, under none of the orders");
-  return [drug.fields, text("dose", amountLabel, required), drug.coverage, extra];
+  return [drugFields(chart, { required: false }), text("dose", amountLabel, required), extra];
 }
 
 /**
