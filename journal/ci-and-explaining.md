@@ -46,3 +46,18 @@ We set out to share one judge among the simulator, the drill and the fleet, and 
 every step, the drill has a record of each write, and the fleet has only digests, since its records must fit in 50 KB a machine. One judge would have been the
 weakest of them, or three behind one interface. What does mean the same is now written once: the counts of broken promises and the reading of an export (drill and fleet),
 and the names of faults and phones (all three). A test fails if the drill gains a fault that the simulator neither plays nor excuses.
+
+## Using the idle cores
+
+A run took 38 minutes on 32 cores. The 32 files of browser tests ran one after another. On four busy cores their times added up to 28 minutes, for 11 of CPU, and the longest took 197 s.
+
+| Option | |
+| --- | --- |
+| Every step at once | Not built. Go's tests, the race detector and the browsers all have real deadlines, and each can fill the machine. |
+| **One file of browser tests for every four cores** | Two cores still run one at a time. |
+| **Mutants and the web's lint in the background, at the lowest priority** | They read no real clock, so load cannot fail them, and they yield to the tests that do. |
+
+Side by side, a test could be given the port of another's server while that was down. An idle connection now holds each site's port. Of 5,000 requests for a free port,
+36 got one of 50 ports that had merely been closed, and none got one of 50 that were held.
+
+Load also showed a test that closed its browser before its answer to a dialog had been acknowledged. It now waits for that.

@@ -377,3 +377,17 @@ It is not yet known which are faults of the product and which of a checker.
 | 38,890,263 | A chart is called `caught-up` without a write that a phone has had for a minute. | Not diagnosed. |
 | 38,854,270 | A safe write is on only two phones, with too few symbols, though no fault took a copy. | Not diagnosed. |
 | 38,951,874 | A write stays absent, though the right symbols of a spoiled share would make enough. | The same message as 36,730,386. Not diagnosed. |
+
+## Could a soak be several times quicker?
+
+Not cheaply. `BenchmarkDrawnSchedules` took 0.59 s for each of 60 schedules, and its profile is flat.
+
+| Where | Share |
+| --- | --- |
+| Checking a server's word against the record | 21% |
+| Verifying signatures; making them | 18%; 4% |
+| Building messages, with their symbols and seals | 13% |
+| The rest of the servers and phones | Most of what is left, none of it over 12% |
+
+A cache of verified signatures could give 1.2 times at best, and would need a hook in the one function that decides whom to trust. It was not built.
+The one change is that the record no longer copies bodies in order to compare them, which had been 4%. So 100,000 schedules take about 17 hours of one idle core.

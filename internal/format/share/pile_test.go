@@ -189,3 +189,28 @@ func TestABlockThatDecodesIsNotTriedAgainForAFileThatCameMeanwhile(t *testing.T)
 		t.Errorf("decoding gave %v, and %v is still to be tried", err, full)
 	}
 }
+
+func TestAPhoneHasGivenAPageWhosePartsCamePartlyProvedAndPartlyDoubted(t *testing.T) {
+	first, second := pageOf(1, 5000), pageOf(1, 5000)
+	first.Seal.To -= 32
+	second.Seal.From += 32
+	ofFirst := sharesOf(NewCoder(first, Rest), 1, Half, Half)
+	ofSecond := sharesOf(NewCoder(second, Rest), 1, Half)
+	spoil(&ofFirst[0], 0)
+	phone, page := ofFirst[0].Phone, event.Spans{first.Seal.Span().Page()}
+	keys, p := oneKey{signerOf(1).Secret.Key()}, OpenPile(memstore.New())
+	for _, h := range ofFirst {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	if err := decodeFull(p); err == nil {
+		t.Fatal("a spoiled share has decoded")
+	}
+	p.Add(0, phone, ofFirst[0].Share, keys)
+	if p.Gave(page, Rest, phone, Half) {
+		t.Fatal("it has given only one part")
+	}
+	p.Add(0, phone, ofSecond[0].Share, keys)
+	if proved, _ := p.Taken(page, Rest, phone); proved > 0 || !p.Gave(page, Rest, phone, Half) {
+		t.Errorf("it should have given both parts, and only one of them proved; %d symbols of each are", proved)
+	}
+}
