@@ -52,7 +52,7 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 		f, err = s.family(entity.Key)
 		if err == nil {
 			err = a.addFamily(s, f)
-			a.addChains(s, f.read)
+			a.addChains(s, f.ByChain)
 		}
 	case record.UnitType:
 		var bags map[string]record.Chains
@@ -74,9 +74,9 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 }
 
 func (a *Amendments) addFamily(s Site, f *family) error {
-	charts := map[*person]*amended{}
-	for _, p := range f.people {
-		charts[p] = &amended{key: p.survivor, struck: p.Struck()}
+	charts := map[person]*amended{}
+	for _, p := range f.people() {
+		charts[p] = &amended{key: p.Survivor, struck: p.Struck()}
 		if _, err := blood.Review(record.Site(s).NewInbox(event.Entity{}, nil), record.Knowledge{}, p.Of(record.KindTransfusion), nil); err != nil {
 			return err
 		}
@@ -86,12 +86,12 @@ func (a *Amendments) addFamily(s Site, f *family) error {
 			}
 		}
 	}
-	for _, entity := range f.chains {
+	for _, entity := range f.Chains {
 		a.charts[Meant(entity)] = charts[f.wearer(entity.Key)]
 	}
-	a.moved = f.all.Moves()
+	a.moved = f.All.Moves()
 	a.followed = map[event.ID]string{}
-	for _, r := range f.all {
+	for _, r := range f.All {
 		if r.Refiled != "" {
 			a.followed[r.ID] = r.Refiled
 		}

@@ -46,12 +46,8 @@ func drugRecords(_ record.Knowledge, p person) record.History {
 func divided(_ record.Knowledge, p person) record.History {
 	others := slices.DeleteFunc(slices.Clone(p.History), func(r *record.Record) bool { return record.Observation(r.Kind) })
 	records := slices.Concat(p.History, others, p.Of(record.KindRegister, record.KindAllergy))
-	for _, d := range p.doubts() {
-		if d.holder.survivor == p.survivor {
-			records = append(records, d.records...)
-		}
-	}
-	return records
+	own, _ := p.InDoubt()
+	return append(records, own...)
 }
 
 // ownChains are those that a patient's care was written on. Their family may have other people's too.
@@ -62,7 +58,7 @@ func (p person) ownChains() []event.Entity {
 			written[r.WrittenKey(record.PatientType)] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(p.family.chains), func(chain event.Entity) bool { return !written[chain.Key] })
+	return slices.DeleteFunc(slices.Clone(p.family.Chains), func(chain event.Entity) bool { return !written[chain.Key] })
 }
 
 // Basis gives the records that a new write replaces or is weighed against. Whoever shows a chart to staff puts it in
@@ -80,11 +76,11 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			switch {
 			case pick == nil || kind == record.KindSplit && i > 0:
 			case kind == record.KindSplit:
-				records = append(records, pick(p.knowledge(), p)...)
+				records = append(records, pick(p.Knowledge, p)...)
 				basis.Charts = p.ownChains()
 			default:
-				records = append(records, pick(p.knowledge(), p)...)
-				basis.Charts = append(basis.Charts, p.family.chains...)
+				records = append(records, pick(p.Knowledge, p)...)
+				basis.Charts = append(basis.Charts, p.family.Chains...)
 			}
 			records = append(records, p.Of(record.KindMerge, record.KindSplit)...) // any write is doubted that had not seen those
 			if discharge := p.stays.LastDischarge(); discharge != nil {

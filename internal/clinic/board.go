@@ -36,11 +36,11 @@ func (s Site) Rows(key string) (rows []Summary, read []event.Entity, err error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, p := range f.people {
+	for _, p := range f.people() {
 		if p.stays.Last().Discharge != nil && !s.inCare(p) {
 			continue
 		}
-		sum, err := s.summarise(p.survivor, *p)
+		sum, err := s.summarise(p.Survivor, p)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -48,5 +48,5 @@ func (s Site) Rows(key string) (rows []Summary, read []event.Entity, err error) 
 			rows = append(rows, sum)
 		}
 	}
-	return rows, f.chains, nil
+	return rows, f.Chains, nil
 }

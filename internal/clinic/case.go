@@ -22,13 +22,13 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, p := range f.people {
+	for _, p := range f.people() {
 		if len(p.History) > 0 {
-			sum, _ := s.outline(*p)
+			sum, _ := s.outline(p)
 			cases = append(cases, Case{Summary: sum, Stays: p.stays.Stays, Timeline: p.History})
 		}
 	}
-	return cases, f.chains, nil
+	return cases, f.Chains, nil
 }
 
 // Wears reports whether a wristband, in any spelling, is one of the patient's.
@@ -53,10 +53,10 @@ func (s Site) AnyInCare(key string) (inCare bool, read []event.Entity, err error
 	if err != nil {
 		return false, nil, err
 	}
-	return slices.ContainsFunc(f.people, s.inCare), f.chains, nil
+	return slices.ContainsFunc(f.people(), s.inCare), f.Chains, nil
 }
 
-func (s Site) inCare(p *person) bool {
-	sum, _ := s.outline(*p)
+func (s Site) inCare(p person) bool {
+	sum, _ := s.outline(p)
 	return sum.InCare()
 }

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
@@ -65,7 +66,7 @@ func describe(r *record.Record) string {
 }
 
 func describeRegister(r *record.Record) string {
-	return words.Joined(": ", "Registered", particulars(r))
+	return words.Joined(": ", "Registered", identity.Particulars(r))
 }
 
 // unfinished gives what care from another system says of itself, unless that is simply that it was given.
@@ -100,13 +101,6 @@ func describeSurgery(r *record.Record) string {
 
 func describeAcknowledgement(r *record.Record) string {
 	return cmp.Or(words.Labelled("Decided about a hazard:", r.Field("decision")), "Alert acknowledged")
-}
-
-// describeOther looks where free-text records and FHIR resources usually keep their gist.
-func describeOther(r *record.Record) string {
-	gist := r.Field("code", "vaccineCode", "type.0", "description", "category.0", "text")
-	value := cmp.Or(words.Joined(" ", r.Field("valueQuantity.value"), r.Field("valueQuantity.unit")), r.Field("valueCodeableConcept"))
-	return words.Joined(": ", words.Capital(words.Spaced(r.Kind)), words.Joined(" ", gist, value))
 }
 
 // Timeline gives the records of an entity of any type, with corrections applied.

@@ -9,7 +9,7 @@ import (
 // drugList folds the patient's orders, doses and allergies.
 func (p person) drugList() *drugs.List {
 	return drugs.Fold(drugs.Chart{
-		Site: p.family.site, History: p.History, Chains: p.family.chains, Knowledge: p.stays.Knowledge, Describe: Describe,
+		Site: p.family.site, History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe,
 		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled,
 	}, p.family.drugTable)
 }
@@ -24,9 +24,19 @@ func (p *Patient) Doubt(d record.Doubt) {
 // weight gives the patient's latest weight in this stay, in kg, or zero.
 func (p person) weight() (kg float64) {
 	for _, sign := range signs(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))) {
-		if sign.Name == "weight" && !sign.Unlikely {
+		if sign.Name == "weight (kg)" && !sign.Unlikely {
 			kg, _ = words.ParseNumber(sign.Value)
 		}
 	}
 	return kg
+}
+
+// allergies has the patient's own, and those on another chart that may be theirs.
+func (p person) allergies() []drugs.Allergy {
+	return append(drugs.Allergies(p.Of(record.KindAllergy, record.KindRegister)...), p.allergiesInDoubt()...)
+}
+
+func (p person) allergiesInDoubt() []drugs.Allergy {
+	_, others := p.InDoubt()
+	return drugs.Allergies(others.Of(record.KindAllergy, record.KindRegister)...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
@@ -78,7 +79,7 @@ func TestTypesKindsAndFieldsAreReadAsMeant(t *testing.T) {
 	s.Write(0, "P", "Drug Dose ", `{"drug":"paracetamol"}`)
 	s.Write(0, "P", "register", `{"allergies":["NKDA"]}`)
 	p := patient(t, s, "P")
-	equal(t, "identity", p.Identity, clinic.Identity{Name: "Capital Headers", Sex: "M", BloodGroup: "A+"})
+	equal(t, "identity", p.Identity, identity.Identity{Name: "Capital Headers", Sex: "M", BloodGroup: "A+"})
 	equal(t, "the rest", []any{p.Place.Ward, substances(p), len(p.Doses)}, []any{"1", []string{"latex", "morphine", "ketamine"}, 1})
 	equal(t, "the kind as written", p.Timeline[1].WrittenKind(), "Allergy")
 }
@@ -116,7 +117,7 @@ func splitOff(s *clinictest.Story, keys string, ids ...event.ID) event.ID {
 func TestTwoPeopleOnOneWristbandAreNeverShownAsOne(t *testing.T) {
 	s, mans := twoOnOneBand()
 	p := patient(t, s, "P-201")
-	equal(t, "identity", p.Identity, clinic.Identity{Name: "Man or Girl", Age: "52 or 5"})
+	equal(t, "identity", p.Identity, identity.Identity{Name: "Man or Girl", Age: "52 or 5"})
 	equal(t, "alerts", openKinds(p.Alerts), []string{"identity"})
 	equal(t, "withheld", p.GroupWithheld, true)
 	equal(t, "the man's records", p.Rivals[0].Records, mans)
@@ -134,9 +135,9 @@ func TestASplitGivesEachTheirOwnChartAndCanBeUndone(t *testing.T) {
 	split := splitOff(s, "P-201 P-202", mans...)
 	girl, man := patient(t, s, "P-201"), patient(t, s, "P-202")
 	equal(t, "girl", []any{girl.Identity, girl.Place.Ward, substances(girl), len(girl.Orders), len(girl.Alerts)},
-		[]any{clinic.Identity{Name: "Girl", Age: "5"}, "1", []string{"latex"}, 0, 0})
+		[]any{identity.Identity{Name: "Girl", Age: "5"}, "1", []string{"latex"}, 0, 0})
 	equal(t, "man", []any{man.Identity, man.Place.Ward, len(man.Allergies), len(man.Orders), len(man.Alerts)},
-		[]any{clinic.Identity{Name: "Man", Age: "52", BloodGroup: "AB+"}, "2", 0, 1, 0})
+		[]any{identity.Identity{Name: "Man", Age: "52", BloodGroup: "AB+"}, "2", 0, 1, 0})
 
 	s.Write(3, "P-201", "correction", `{"target":%q}`, mans[1])
 	equal(t, "orders, once corrected on the old key", len(patient(t, s, "P-202").Orders), 0)
@@ -194,7 +195,7 @@ func TestARegistrationCanEmptyAField(t *testing.T) {
 	s.Write(1, "P", "register", `{"name":"Imani","age":30,"blood_group":"A+"}`)
 	s.Write(2, "P", "register", `{"clear":["age","blood_group"],"name":null}`)
 	p := patient(t, s, "P")
-	equal(t, "identity", p.Identity, clinic.Identity{Name: "Imani"})
+	equal(t, "identity", p.Identity, identity.Identity{Name: "Imani"})
 	equal(t, "line", clinic.Describe(p.Timeline[1]), "Registered: removed: age, blood group")
 }
 
@@ -208,7 +209,7 @@ func TestUndoingAMergeAsksWhoseTheLaterRecordsAre(t *testing.T) {
 	s.Write(1, "B A", "correction", `{"target":%q}`, merge)
 	s.Write(1, "A", "note", `{"text":"afterwards"}`)
 	a, b := patient(t, s, "A"), patient(t, s, "B")
-	equal(t, "unsorted", a.Unsorted, []clinic.Unsorted{{Other: "B", Records: []event.ID{allergy, group}}})
+	equal(t, "unsorted", a.Unsorted, []identity.Unsorted{{Other: "B", Records: []event.ID{allergy, group}}})
 	equal(t, "in doubt", []any{a.BloodGroup, substances(a), substances(b), openKinds(b.Alerts)},
 		[]any{"", []string{"latex"}, []string{"latex"}, []string{"unsorted"}})
 

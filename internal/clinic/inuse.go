@@ -79,16 +79,16 @@ func (j *judge) Use(entity event.Entity, history census.History) (census.Use, er
 
 func (s Site) useOfPatient(key string) (use census.Use, err error) {
 	f, err := s.family(key)
-	if err != nil || !slices.ContainsFunc(f.people, s.inCare) {
+	if err != nil || !slices.ContainsFunc(f.people(), s.inCare) {
 		return use, err
 	}
-	use.Charts = f.chains
-	for _, p := range f.people {
-		sum, in := s.outline(*p)
+	use.Charts = f.Chains
+	for _, p := range f.people() {
+		sum, in := s.outline(p)
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
 		}
-		alerting, err := blood.Review(in, p.knowledge(), p.History, p.keys)
+		alerting, err := blood.Review(in, p.Knowledge, p.History, p.Keys)
 		if err != nil {
 			return use, err
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -40,7 +41,7 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		return withoutFinishedDrugs(entity, history, keep)
 	case observations > recent:
 		keepLatestSignsInAnyZone(entity, history, keep)
-		keepAfterTies(history, keep)
+		abridge.KeepAfterTies(history, keep)
 	}
 	return keep
 }
@@ -73,23 +74,7 @@ func (Care) Lapses(entity event.Entity, kind string) bool {
 // Abridger implements census.Care.
 func (Care) Abridger(entity event.Entity, recent int) event.Thinner {
 	const attachments = 1024 // at least so many in each answer, which is followed by more
-	return newAbridger(entity, Need{Weight: foldWeight, Lines: max(recent, attachments)}, 0).thin
-}
-
-func ties(e event.Entry) bool {
-	return record.KindOf(e.Kind) == record.KindMerge || record.KindOf(e.Kind) == record.KindSplit
-}
-
-// keepAfterTies marks what soon followed a merge or a split. If that was a mistake, staff must sort those records.
-func keepAfterTies(history []event.Entry, keep []bool) {
-	const soon = 1024 // records
-	until := 0
-	for i := range history {
-		if ties(history[i]) {
-			until = i + soon
-		}
-		keep[i] = keep[i] || i < until
-	}
+	return abridge.Thinner(entity, max(recent, attachments))
 }
 
 // alone folds one chain as if no other existed.
@@ -154,7 +139,7 @@ func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool, am
 // withoutFinishedDrugs unmarks the orders that are closed, and the doses that others of their order and their drug have
 // followed. It gives the marks as they were if the open orders would then read differently, or whether the patient may be back.
 func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []bool) []bool {
-	if slices.ContainsFunc(history, ties) {
+	if slices.ContainsFunc(history, abridge.Ties) {
 		return keep // its orders may have their doses in another chain
 	}
 	if slices.ContainsFunc(history, func(e event.Entry) bool { return !record.Observation(e.Kind) && datedByDay(e) }) {

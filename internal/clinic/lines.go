@@ -1,19 +1,20 @@
 package clinic
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
 
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // Lines is the whole timeline of a chart that was abridged. Its chains are read again, side by side, each time that it is visited.
 type Lines struct {
-	// Share, if set, is the most memory that each chain may keep, beyond one record. Otherwise each keeps a page.
-	Share int
+	// If Spill is set, at most AtOnce chains are read side by side. Spill must take in all of some records before it yields any.
+	AtOnce int
+	Spill  func(records iter.Seq[*record.Record], yield func(*record.Record) bool) error
 
 	site     Site
 	reread   func(event.Entity, event.Thinner) error
@@ -40,20 +41,20 @@ func (s Site) Lines(of event.Entity, kept func(event.Entity) []event.Entry, rere
 }
 
 func (l *Lines) ofPatient(key string) error {
-	f, err := l.site.readFamily(key)
+	f, err := identity.Read(record.Site(l.site), key)
 	if err != nil {
 		return err
 	}
-	who := f.wearer(key)
-	l.chains = f.read
+	who := f.Wearer(key)
+	l.chains = f.ByChain
 	l.timeline = who.History
-	if len(f.people) > 1 {
-		moved := f.all.Moves()
+	if len(f.People) > 1 {
+		moved := f.All.Moves()
 		l.owns = func(r *record.Record) bool {
 			if into, named := moved[r.ID]; named && r.Movable() {
 				r.RefileTo(into)
 			}
-			return slices.ContainsFunc(r.PatientKeys(), func(key string) bool { return f.wearer(key) == who })
+			return slices.ContainsFunc(r.PatientKeys(), func(key string) bool { return f.Wearer(key) == who })
 		}
 	}
 	return nil
@@ -72,7 +73,10 @@ func (l *Lines) ofUnit(key string) error {
 
 // Reread is the chains that a visit reads again.
 func (l *Lines) Reread() []event.Entity {
-	return slices.DeleteFunc(l.chains.Entities(), func(e event.Entity) bool { return l.site.allowance().chain(e) == nil })
+	return slices.DeleteFunc(l.chains.Entities(), func(e event.Entity) bool {
+		_, abridged := l.site.allowance().WrongClocks(e)
+		return !abridged
+	})
 }
 
 // Each visits the lines in order. A record is good only during its visit.
@@ -90,7 +94,7 @@ func (l *Lines) Each(visit func(*record.Record)) (err error) {
 	}
 	struck := l.timeline.Struck()
 	shown := map[event.ID]bool{} // of those that may be in two chains
-	for r := range weaveStreams(sources) {
+	for r := range l.weave(sources, &err) {
 		if shown[r.ID] {
 			continue
 		}
@@ -110,21 +114,17 @@ func (l *Lines) Each(visit func(*record.Record)) (err error) {
 
 // chain yields all of one chain's records, and notes a failure to read them.
 func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*record.Record] {
-	abridged := l.site.allowance().chain(entity)
-	if abridged == nil {
+	wrongClocks, abridged := l.site.allowance().WrongClocks(entity)
+	if !abridged {
 		return slices.Values(l.chains[entity])
-	}
-	reread := l.reread
-	if l.Share > 0 {
-		reread = l.rereadInShares
 	}
 	return func(yield func(*record.Record) bool) {
 		wanted := true
-		err := reread(entity, func(entries []event.Entry) []event.Entry {
+		err := l.reread(entity, func(entries []event.Entry) []event.Entry {
 			for i := 0; wanted && i < len(entries); i++ {
 				r := record.NewRecord(&entries[i])
 				r.Zone = l.site.Zone
-				r.WrongClock = abridged.wrong[r.ID]
+				r.WrongClock = wrongClocks[r.ID]
 				wanted = yield(r)
 			}
 			return entries[:0]
@@ -133,45 +133,25 @@ func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*record.Recor
 	}
 }
 
-// rereadInShares reads a chain once for each share of it, so that no page is in memory while the share is shown.
-func (l *Lines) rereadInShares(entity event.Entity, show event.Thinner) error {
-	for shown, more := 0, true; more; {
-		var share []event.Entry
-		passed, weight := 0, 0
-		more = false
-		err := l.reread(entity, func(entries []event.Entry) []event.Entry {
-			for _, e := range entries {
-				if passed++; passed <= shown {
-					continue
-				}
-				if more = weight >= l.Share; more {
-					break
-				}
-				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer
-				share = append(share, e)
-				weight += e.Weight()
-			}
-			return entries[:0]
-		})
-		if err != nil {
-			return err
-		}
-		shown += len(share)
-		show(share)
-	}
-	return nil
-}
-
-// weaveStreams is weaveAll for histories that are too long to keep, except that a record in two appears twice.
-func weaveStreams(all []iter.Seq[*record.Record]) iter.Seq[*record.Record] {
+// weave joins histories that are too long to keep, and notes a failure. A record in two appears twice.
+func (l *Lines) weave(all []iter.Seq[*record.Record], failed *error) iter.Seq[*record.Record] {
 	if len(all) == 1 {
 		return all[0]
 	}
+	half := func(some []iter.Seq[*record.Record]) iter.Seq[*record.Record] {
+		if l.Spill == nil || len(all) <= l.AtOnce {
+			return l.weave(some, failed)
+		}
+		return func(yield func(*record.Record) bool) {
+			err := l.Spill(l.weave(some, failed), yield)
+			*failed = cmp.Or(*failed, err)
+		}
+	}
 	return func(yield func(*record.Record) bool) {
-		next, stop := iter.Pull(weaveStreams(all[:len(all)/2]))
+		next, stop := iter.Pull(half(all[:len(all)/2]))
 		defer stop()
 		a, more := next()
-		for b := range weaveStreams(all[len(all)/2:]) {
+		for b := range half(all[len(all)/2:]) {
 			for ; more && !b.Before(a); a, more = next() {
 				if !yield(a) {
 					return

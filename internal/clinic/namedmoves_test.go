@@ -6,7 +6,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 )
 
-func TestAMoveThatIsOnlyNamedEndsNoCareThatItWouldHaveKept(t *testing.T) {
+func TestAMoveThatIsOnlyNamedLeavesLaterCareToSort(t *testing.T) {
 	for name, story := range map[string]func(*clinictest.Story){
 		"it began the stay": func(s *clinictest.Story) {
 			s.Write(1, "P", "discharge", `{"outcome":"home"}`)
@@ -24,9 +24,8 @@ func TestAMoveThatIsOnlyNamedEndsNoCareThatItWouldHaveKept(t *testing.T) {
 		story(s)
 		s.Now = s.Now.Add(day)
 		s.Write(3, "P", "move", `{"bed":"2"}`)
-		whole := patient(t, s, "P")
 		s.Entries[6].Body = nil
 		p := patient(t, s, "P")
-		equal(t, name, []any{careNow(p), p.Due}, []any{careNow(whole), whole.Due})
+		equal(t, name, []any{p.InCare(), len(p.ToSort), p.Missing}, []any{true, 1, 1})
 	}
 }

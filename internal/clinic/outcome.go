@@ -41,9 +41,9 @@ func (s Site) Outcome(entity event.Entity) (Outcome, error) {
 
 func (o *Outcome) addFamily(s Site, f *family) {
 	o.CountsFor = map[event.ID]event.ID{}
-	outlines := map[*person]Summary{}
-	for _, p := range f.people {
-		outlines[p], _ = s.outline(*p)
+	outlines := map[person]Summary{}
+	for _, p := range f.people() {
+		outlines[p], _ = s.outline(p)
 		for _, r := range p.History {
 			if r.Kind == record.KindOrder && r.Struck && r.Field("stop") == "" {
 				o.Orders = append(o.Orders, drugs.Order{Prescription: drugs.ReadOrder(r)})
@@ -56,7 +56,7 @@ func (o *Outcome) addFamily(s Site, f *family) {
 	o.Patients = map[string]Summary{}
 	o.Stays = map[string][]*stays.Stay{}
 	o.InDoubt = map[string][]drugs.Allergy{}
-	for _, entity := range f.chains {
+	for _, entity := range f.Chains {
 		o.Patients[entity.Key] = outlines[f.wearer(entity.Key)].under(entity.Key)
 		if o.Patients[entity.Key].MergedInto == "" {
 			o.Stays[entity.Key] = f.wearer(entity.Key).stays.Stays

@@ -10,6 +10,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -46,7 +47,7 @@ func TestAStayFoldsIntoCurrentState(t *testing.T) {
 	s.Write(1, "P", "vitals", `{"pulse":96,"systolic":110,"diastolic":"70"}`)
 	s.Write(1, "P", "move", `{"bed":"9"}`)
 	p := patient(t, s, "P")
-	equal(t, "identity", p.Identity, clinic.Identity{Name: "Amina Yusuf", Alias: "Mango River", Age: "30", BloodGroup: "A-"})
+	equal(t, "identity", p.Identity, identity.Identity{Name: "Amina Yusuf", Alias: "Mango River", Age: "30", BloodGroup: "A-"})
 	equal(t, "triage", p.Triage.Category, "yellow")
 	equal(t, "place", p.Place, stays.Place{Ward: "3", Bed: "9"})
 	equal(t, "allergy", p.Allergies[0].Substance, "penicillin")
@@ -120,7 +121,7 @@ func TestMergesAreReversibleLinks(t *testing.T) {
 	opposed := s.Write(3, "B A", "merge", `{"into":"A"}`)
 	a, b := patient(t, s, "A"), patient(t, s, "B")
 	equal(t, "the old wristband leads to", a.MergedInto, "B")
-	equal(t, "identity", b.Identity, clinic.Identity{Name: "Amina", Alias: "Mango River"})
+	equal(t, "identity", b.Identity, identity.Identity{Name: "Amina", Alias: "Mango River"})
 	equal(t, "records", len(b.Timeline), 5)
 	equal(t, "allergies", len(b.Allergies), 1)
 	equal(t, "board", len(clinic.Board([]clinic.Summary{a.Summary, b.Summary}, "")), 1)

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/stays"
 )
 
@@ -181,7 +182,7 @@ func TestAMergeShowsThePresentStaysDetails(t *testing.T) {
 			s.Now = s.Now.Add(10 * day)
 			s.Write(2, "U", "register", `{"name":"Unknown man","sex":"unknown","age":"?","blood_group":"unknown","ward":"1","complaint":"Gunshot abdomen"}`)
 			s.Write(2, "U P", "merge", `{"into":%q}`, into)
-			equal(t, "into "+into, patient(t, s, "P").Identity, clinic.Identity{Name: "Omar", Sex: "male", Age: "34", BloodGroup: "A+", Complaint: complaint})
+			equal(t, "into "+into, patient(t, s, "P").Identity, identity.Identity{Name: "Omar", Sex: "male", Age: "34", BloodGroup: "A+", Complaint: complaint})
 			s.Write(2, into, "register", `{"sex":"unknown","complaint":"Laparotomy"}`)
 			p := patient(t, s, "P")
 			equal(t, "changed knowingly", []string{p.Sex, p.Complaint}, []string{"unknown", "Laparotomy"})
@@ -211,4 +212,16 @@ func TestAStruckOperationTakesItsAddenda(t *testing.T) {
 	s.Write(1, "P", "correction", `{"target":%q}`, operation)
 	equal(t, "once it is struck", len(patient(t, s, "P").Surgeries), 0)
 	equal(t, "its line stays", strings.Contains(clinic.Describe(patient(t, s, "P").Timeline[6]), "addendum"), true)
+}
+
+func TestAnUnknownPatientsGuessedAgeReplacesNoKnownOne(t *testing.T) {
+	for _, into := range []string{"P", "U"} {
+		s := admitted()
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Write(2, "U", "register", `{"alias":"Cedar Hill","age":50,"admit":true}`)
+		s.Write(2, "U P", "merge", `{"into":%q}`, into)
+		equal(t, "merged into "+into, patient(t, s, "P").Age, "34")
+		s.Write(2, into, "register", `{"age":35}`)
+		equal(t, "changed on the merged chart", patient(t, s, "P").Age, "35")
+	}
 }

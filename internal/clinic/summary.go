@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -13,15 +14,15 @@ import (
 // A Summary is a patient's line on the ward board.
 type Summary struct {
 	Key string `json:"key"`
-	Identity
+	identity.Identity
 	Triage stays.Triage `json:"triage"`
 	stays.Whereabouts
 	Allergies []drugs.Allergy `json:"allergies"`
 	drugs.Brief
 	// Rivals are the people who may share the wristband. The identity then names them all.
-	Rivals []Rival `json:"rivals,omitempty"`
+	Rivals []identity.Rival `json:"rivals,omitempty"`
 	// Unsorted are the records that may be another patient's.
-	Unsorted []Unsorted `json:"unsorted,omitempty"`
+	Unsorted []identity.Unsorted `json:"unsorted,omitempty"`
 	// GroupWithheld says that a blood group is recorded, and that it may be wrong or somebody else's.
 	GroupWithheld bool `json:"group_withheld,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
@@ -44,7 +45,7 @@ type Summary struct {
 	// Chains are the patient entities that the fold read. The chart is whole only if all of them are.
 	Chains []event.Entity `json:"-" cbor:"chains"`
 	// Naming is what Key's own registrations call the patient. Only Family gives it.
-	Naming Naming `json:"-" cbor:"-"`
+	Naming identity.Naming `json:"-" cbor:"-"`
 }
 
 // Summary folds what the ward board shows of a patient.
@@ -66,16 +67,16 @@ func (s Site) Family(key string) (map[string]Summary, error) {
 }
 
 func (s Site) summariseFamily(f *family) (_ map[string]Summary, err error) {
-	folded := map[*person]Summary{}
-	for _, p := range f.people {
-		folded[p], err = s.summarise(p.survivor, *p)
+	folded := map[person]Summary{}
+	for _, p := range f.people() {
+		folded[p], err = s.summarise(p.Survivor, p)
 		if err != nil {
 			return nil, err
 		}
 	}
 	all := map[string]Summary{}
-	namings := f.namings()
-	for _, entity := range f.chains {
+	namings := f.Namings()
+	for _, entity := range f.Chains {
 		sum := folded[f.wearer(entity.Key)].under(entity.Key)
 		sum.Naming = namings[record.KeyOf(entity.Key)]
 		all[entity.Key] = sum
@@ -127,24 +128,29 @@ func (s Site) summarise(key string, p person) (Summary, error) {
 
 // outline folds who a patient is, where they are, and how urgent. Every reader's answer begins with it.
 func (s Site) outline(p person) (Summary, *record.Inbox) {
-	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Records: len(p.History)}
+	sum := Summary{Key: p.Survivor, Keys: p.Keys, Chains: p.family.Chains, Allergies: p.allergies(), Records: len(p.History)}
 	for _, r := range p.History {
 		if r.Missing {
 			sum.Missing++
 		}
 	}
-	s.allowance().countOmitted(p, &sum)
-	sum.Identity = p.identity()
-	sum.Withdrawn = s.withdrawn(p)
-	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.survivor}, p.History)
-	k := p.stays.Knowledge
+	omitted, holes := s.allowance().OmittedFrom(p.family.Family, p.Person)
+	sum.Records += omitted
+	sum.Missing += holes
+	sum.Identity = p.Details(p.stays)
+	sum.Withdrawn = len(p.History) > 0 && omitted == 0 && !slices.ContainsFunc(p.History, func(r *record.Record) bool { return !r.Struck && r.Movable() })
+	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.Survivor}, p.History)
+	k := p.Knowledge
 	sum.BloodGroup, sum.GroupWithheld = blood.PatientGroup(in, k, blood.Groupings(p.History))
-	sum.Rivals = rivals(in, k, p)
+	sum.Rivals = p.Rivals(in, p.stays.Last().Discharge, Describe)
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
-		sum.Identity = eitherOf(sum.Rivals)
+		sum.Identity = identity.EitherOf(sum.Rivals)
 	}
-	unsorted(in, p, &sum)
+	sum.Unsorted = p.Unsorted(in, Describe)
+	if own, _ := p.InDoubt(); len(blood.Groupings(own)) > 0 {
+		sum.withholdGroup()
+	}
 
 	sum.Stay = p.stays.Last().ID
 	sum.Stays = p.stays.Summaries()
@@ -163,13 +169,13 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
 	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0
-	k := p.stays.Knowledge
+	k := p.Knowledge
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
 	detailsInDoubt(in, k, p)
 	restartsInDoubt(in, k, p)
 	lateArrivals(in, k, p.History)
 	list.Raise(in)
-	_, err := blood.Review(in, k, p.History, p.keys)
+	_, err := blood.Review(in, k, p.History, p.Keys)
 	in.RaiseTooLarge()
 	sum.Alerts, sum.MoreAlerts = in.Worded()
 	return sum.under(key), err

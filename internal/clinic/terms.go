@@ -22,15 +22,15 @@ func vitalsInDoubt(in *record.Inbox, k record.Knowledge, vitals record.History) 
 }
 
 func signFacts() (facts []func(*record.Record) string) {
-	for _, m := range measures {
-		facts = append(facts, m.quicklyIn)
+	for _, m := range record.Measures {
+		facts = append(facts, m.In)
 	}
 	return facts
 }
 
 // detailsInDoubt does the same for what registrations give, where no other alert would.
 func detailsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
-	registrations := slices.DeleteFunc(p.registrations(), func(r *record.Record) bool { return !p.stays.InLast(r) })
+	registrations := p.stays.Last().Landmarks.Of(record.KindRegister)
 	if registrations.InOneTerm() {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/identity"
 )
 
 func unit(t *testing.T, s *clinictest.Story) *blood.Unit {
@@ -102,7 +103,7 @@ func TestParseDonation(t *testing.T) {
 }
 
 func TestUnknownPatientsGetAnAliasAndANumber(t *testing.T) {
-	key, alias, err := clinic.Unknown(strings.NewReader("\x00\x01\x1f\xff\x0a\x0b\x0c\x0d\xff\xff"))
+	key, alias, err := identity.Unknown(strings.NewReader("\x00\x01\x1f\xff\x0a\x0b\x0c\x0d\xff\xff"))
 	equal(t, "drawn", []any{key, alias, err}, []any{"U-01YY-ABCD", "Willow Window", nil})
 }
 

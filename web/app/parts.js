@@ -1,6 +1,6 @@
 // Small pieces that several screens share.
 import { h } from "../common/dom.js";
-import { capital, dotted, nameOf, wardName } from "./words.js";
+import { capital, distinct, dotted, nameOf, wardName } from "./words.js";
 /** @import { Child } from "../common/dom.js" */
 /** @import { Summary } from "./types.js" */
 
@@ -59,7 +59,7 @@ export function bedOf({ place, home, claimed, claimed_beds = [] }, boardsWard) {
 }
 
 /** @param {Summary} patient */
-export const substances = (patient) => patient.allergies.map((allergy) => allergy.substance).join(", ");
+export const substances = (patient) => distinct(patient.allergies.map((allergy) => allergy.substance)).join(", ");
 
 /**
  * Who a patient is, and what they must not be given. It heads the chart and every form.

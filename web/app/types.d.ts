@@ -124,6 +124,7 @@ export interface ToSort {
 /** A patient on the board, whose alerts are counted and left out. */
 export interface Row extends Summary {
   open_alerts: number;
+  shares_bed?: boolean;
   /** The kinds of those that are hazards. */
   hazards?: string[];
 }

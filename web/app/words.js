@@ -31,6 +31,12 @@ export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1).re
  */
 export const dotted = (...parts) => parts.filter(Boolean).join(" · ");
 
+/**
+ * Leaves out the texts that repeat another, in any case.
+ * @param {string[]} texts
+ */
+export const distinct = (texts) => [...new Map(texts.map((text) => [text.toLowerCase(), text])).values()];
+
 /** @param {Summary} patient */
 export const nameOf = (patient) => patient.name || (patient.alias ? `“${patient.alias}”` : "Name not known");
 

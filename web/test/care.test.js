@@ -33,15 +33,16 @@ test("a shift on the ward", async (t) => {
     await a.press("Record");
     await eventually(() => assert.equal(site.events().length, 6));
     const events = site.events();
+    const stay = events[0].id;
     assert.deepEqual(
       events.map(({ body }) => body),
       [
-        { name: "Zoë 李", ward: "A", sex: "female", age: "34", admit: true, by: "Amina" },
-        { pulse: 118, temp: 38.5, by: "Amina" },
-        { procedure: "Laparotomy", side: "left", packs_left: 2, by: "Amina" },
-        { findings: "Packs out", addendum_to: events[2].id, by: "Amina" },
-        { drug: "morphine", dose: "5 mg", reason: "asleep", given: false, by: "Amina" },
-        { text: "From paper", at: new Date("2026-03-01T02:56").getTime(), by: "Eli", recorder: "Dara" },
+        { name: "Zoë 李", ward: "A", sex: "female", age: "34", admit: true, by: "Amina", stay: "new" },
+        { pulse: 118, temp: 38.5, by: "Amina", stay },
+        { procedure: "Laparotomy", side: "left", packs_left: 2, by: "Amina", stay },
+        { findings: "Packs out", addendum_to: events[2].id, by: "Amina", stay },
+        { drug: "morphine", dose: "5 mg", reason: "asleep", given: false, by: "Amina", stay },
+        { text: "From paper", at: new Date("2026-03-01T02:56").getTime(), by: "Eli", recorder: "Dara", stay },
       ],
     );
   });
@@ -52,7 +53,9 @@ test("a shift on the ward", async (t) => {
 
   await t.test("the details form writes only what was changed", async () => {
     await a.record("Details", { Age: "35" });
-    await eventually(() => assert.deepEqual(site.events().at(-1).body, { age: "35", by: "Dara" }));
+    await eventually(() =>
+      assert.deepEqual(site.events().at(-1).body, { age: "35", by: "Dara", stay: site.events()[0].id }),
+    );
   });
 
   await t.test("an open form tells of a dose that someone else has just given", async () => {

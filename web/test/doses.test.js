@@ -70,7 +70,11 @@ test("doses, numbers and times", async (t) => {
   t.after(() => b.close());
   const c = await enrol(site, "Chen", zone);
   t.after(() => c.close());
-  const last = () => site.events().at(-1).body;
+  const last = () => {
+    const { stay, ...body } = site.events().at(-1).body;
+    assert.ok(stay);
+    return body;
+  };
 
   /** @param {string} key */
   async function admit(key) {

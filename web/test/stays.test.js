@@ -1,5 +1,6 @@
 // What the screens and the paper say of a patient who has died or come back, and of blood that was used meanwhile.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
@@ -120,4 +121,103 @@ test("a merge shows the chart of a patient who left before the phone joined", as
   assert.match(await shown(b), /The chart that stays[^]*Bashir/);
   await b.press("Record");
   await b.sees("They differ in name (Imani; Bashir), age (8; 70)");
+});
+
+test("returns, paperwork and To sort", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const a = await Phone.enrol(site, { name: "phone-0", carer: "Amina" });
+  t.after(() => a.close());
+  /** @type {(key: string, kind: string, body: object, also?: object[]) => Promise<unknown>} */
+  const send = (key, kind, body, also) => site.api("writes", { type: "patient", key, kind, body, also });
+  /** @param {string} key */
+  const chart = async (key) => (await site.api(`charts/patient/${key}`)).patient;
+  /** @param {string} name */
+  const picture = (name) => process.env.SHOTS && a.page.screenshot({ path: join(process.env.SHOTS, `${name}.png`) });
+
+  await t.test("a form on a discharged chart asks which stay it is for", async () => {
+    await a.record("Register", { Wristband: "P-1", Name: "Omar", Bed: "3" });
+    await a.record("Surgery", { Procedure: "Laparotomy" });
+    await a.record("Dose", { Drug: "ketamine", [amount]: "20 mg" });
+    await a.record("Discharge", { Home: true });
+    await a.record("Vitals", { "Last stay's paperwork": true, Pulse: "70" });
+    await a.press("Ward");
+    await a.sees("0 patients");
+
+    await a.openChart("P-1");
+    await a.press("Triage");
+    await a.fill({ "Red: immediate": true });
+    await a.press("Record");
+    await picture("stay-question");
+    assert.equal(await a.page.locator("#screen form:invalid").count(), 1);
+    await a.fill({ "New arrival": true });
+    await a.press("Record");
+    await a.sees(/Stay 2, from/);
+    await picture("second-stay");
+    await eventually(async () => {
+      const { stays, triage, discharged, to_sort } = await chart("P-1");
+      assert.deepEqual([stays.length, triage.category, discharged, to_sort], [2, "red", undefined, undefined]);
+    });
+  });
+
+  await t.test("a new stay's summary has none of the last one's care, and names the patient on each page", async () => {
+    await a.press("Summary");
+    await a.sees("Referral summary");
+    assert.doesNotMatch(await shown(a), /Laparotomy|ketamine|pulse 70/);
+    assert.match(await a.page.evaluate(`document.documentElement.style.getPropertyValue("--patient")`), /Omar.*P-1/);
+    if (process.env.SHOTS) await a.page.pdf({ path: join(process.env.SHOTS, "stay.pdf"), preferCSSPageSize: true });
+  });
+
+  await t.test("care that names no stay is under To sort, where one press files it", async () => {
+    for (const key of ["P-2", "P-3"]) {
+      await send(key, "register", { name: `Name of ${key}`, ward: "A" });
+      await send(key, "discharge", { outcome: "home" });
+    }
+    await send("P-2", "triage", { category: "red" });
+    await a.press("Ward");
+    await a.sees("Has this patient come back?");
+    await picture("to-sort");
+    await a.press("New arrival");
+    await a.page.getByText("To sort").waitFor({ state: "detached" });
+    await eventually(async () => assert.equal((await chart("P-2")).stays.length, 2));
+
+    await send("P-3", "drug_order", { drug: "amoxicillin", every_h: 8 });
+    await a.sees("Discharged, and may be back");
+    await a.press("Last stay's paperwork");
+    await a.sees("2 patients");
+    await eventually(async () => assert.equal((await site.api("board")).patients.length, 2));
+  });
+
+  await t.test("a bed that is taken draws a warning, and is marked on the board", async () => {
+    await a.record("Register", { Wristband: "P-4", Name: "Lina", Age: "34", Bed: "7" });
+    await a.record("Allergy", { "Allergic to": "latex" });
+    await a.openChart("P-1");
+    await a.record("Move", { Bed: "7" }, "Lina (P-4) is already in bed 7.");
+    await a.press("Ward");
+    await a.sees("Another patient is recorded in this bed");
+  });
+
+  await t.test("a patient merged across wards is one row, with each bed in its own ward", async () => {
+    await send("U-1", "register", { alias: "Lina Hill", age: 50, ward: "B", bed: "2", allergies: "latex" });
+    await send("U-1", "merge", { into: "P-4" }, [{ type: "patient", key: "P-4" }]);
+    await a.sees("Ward B, bed 2 or Ward A, bed 7");
+    assert.doesNotMatch(await shown(a), /latex, latex/);
+    await picture("two-wards");
+    await a.press("Find");
+    await a.fill({ "Wristband or name": "Lina" });
+    await a.sees("P-4");
+    assert.equal(await a.page.locator("#screen .row").count(), 1);
+  });
+
+  await t.test("Correct shows the patient, and when the care was given", async () => {
+    await send("P-4", "lab", { test: "Hb", value: 6.1, at: Date.now() - 3 * 3600_000 });
+    await a.press(/P-4/);
+    await a.sees("Lab: test Hb, value 6.1");
+    await a.press("Correct");
+    await a.sees("What was wrong");
+    assert.match(await shown(a), /Lina[^]*age 34[^]*\(written /);
+    await picture("correct");
+  });
+
+  assert.deepEqual(a.errors, []);
 });

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -192,7 +192,7 @@ func (t *tally) addTick(f fact, c Counted) {
 func (t *tally) addArrival(p *Patient, f fact, c Counted) {
 	t.addTo(Arrival, f, c)
 	switch pregnant := slices.ContainsFunc(f.with, func(code string) bool { return t.sourceOf(code) == Pregnant }); {
-	case pregnant && p.sex != clinic.Male:
+	case pregnant && p.sex != identity.Male:
 		t.addTo(Pregnant, f, c)
 	case !pregnant && p.sex != "":
 		t.addTo(Source(p.sex), f, c)
@@ -236,7 +236,7 @@ func (p *Patient) band(day time.Time) int {
 func (p *Patient) years(day time.Time) (float64, bool) {
 	born, err := time.Parse(time.DateOnly, p.born)
 	if err != nil {
-		if years, ok := clinic.YearsOf(p.age); ok {
+		if years, ok := identity.YearsOf(p.age); ok {
 			return years, true
 		}
 		born, err = time.Parse("2006-01", p.born)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -68,7 +69,7 @@ var countedKinds = []string{record.KindRegister, record.KindMove, record.KindSur
 func Digest(c clinic.Case, cut bool) Patient {
 	p := Patient{
 		Key: strings.Clone(c.Key), Name: strings.Clone(cmp.Or(c.Name, c.Alias)),
-		sex: clinic.SexOf(c.Sex), age: strings.Clone(c.Age), born: strings.Clone(c.Born), doubted: map[doubtOf]bool{},
+		sex: identity.SexOf(c.Sex), age: strings.Clone(c.Age), born: strings.Clone(c.Born), doubted: map[doubtOf]bool{},
 	}
 	for _, stay := range c.Stays {
 		p.addStay(c, stay)

@@ -51,7 +51,7 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 	var landmarks record.History
 	for _, r := range c.history {
 		places := r.Kind == record.KindRegister || r.Kind == record.KindMove || r.Kind == record.KindDischarge
-		if (places && (r.Stands() || r.Kind == record.KindMove && !r.Struck) || c.names.filed[r] == r) && !isPlan(r) && !Died(r) && !c.followsDeath(r) {
+		if (places && r.Stands() || c.names.filed[r] == r) && !isPlan(r) && !Died(r) && !c.followsDeath(r) {
 			landmarks = append(landmarks, r)
 		}
 	}

@@ -145,17 +145,13 @@ func (c *Chart) sinceArrival(r *record.Record, arrivals record.History) bool {
 	return len(arrivals) > 0 && (r.CareTime() >= arrivals[0].CareTime()-atTheDoor.Milliseconds() || c.after(r, arrivals[0]))
 }
 
-// showsPresence reports whether a record is of care that needs the patient to be here. A registration whose body is missing
-// may be an arrival.
+// showsPresence reports whether a record is of care that needs the patient to be here. One whose body is missing does not count,
+// since staff could not tell how to file it.
 func showsPresence(r *record.Record) bool {
 	switch r.Kind {
-	case record.KindRegister:
-		return r.Missing
 	case record.KindMove:
-		return !isPlan(r)
-	case record.KindTriage:
-		return true
-	case record.KindVitals, record.KindOrder, record.KindDose, record.KindTransfusion, record.KindSurgery:
+		return !r.Missing && !isPlan(r)
+	case record.KindTriage, record.KindVitals, record.KindOrder, record.KindDose, record.KindTransfusion, record.KindSurgery:
 		return !r.Missing && !r.Stops() && !r.NotDone() && r.Field("given") != "false" && r.Field("addendum_to") == ""
 	}
 	return false

@@ -39,6 +39,8 @@ type Chart struct {
 	Unplaced    bool        // the order of some of its entries is not known
 	Early       *Early      // set only for a reader who has asked for an early chart
 	Spared      bool        // likewise: the snapshot stands in for its old pages, so it awaits only recent ones
+	// HeldBack is set if a rebuild keeps some entries out of the chart. It finds them for a reader who reads the chain again.
+	HeldBack ledger.Doubter
 
 	seconds []event.Entry // later stamps of its events, which apply nothing
 }
@@ -133,6 +135,7 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 	doubtful := chart.Unnamed
 	if j.site.State == report.Rebuilding && chart.Unplaced {
 		chart.Entries = slices.DeleteFunc(held.Entries, func(e event.Entry) bool { return held.Unplaced.Has(e.Position) })
+		chart.HeldBack = held.UnplacedAmong
 		holes = holes.Minus(held.Unplaced)
 		doubtful = j.extent // so it vouches for no position
 	}

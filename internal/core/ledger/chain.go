@@ -64,24 +64,27 @@ func (c chain) stamps(thin event.Thinner, watch watcher) ([]event.Entry, error) 
 	})
 }
 
-// history gives the entries in history order, and the positions of those whose place in it is in doubt.
-func (c chain) history(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
+// A Doubter gives at least the positions of those among some of a chain's entries whose place in history is in doubt.
+type Doubter func([]event.Entry) event.Spans
+
+// history gives the entries in history order, and a way to find those whose place in it is in doubt.
+func (c chain) history(thin event.Thinner, watch watcher) (_ []event.Entry, _ Doubter, _ error) {
 	inOrder := !c.view.order.AnyAway() && len(c.view.order.Unplaced) == 0
 	if thin != nil && (inOrder || c.weight() > shortChain) {
 		return c.historyByPage(thin, watch)
 	}
 	entries, err := c.stamps(nil, watch)
 	entries = c.view.order.Arrange(entries)
-	doubts = c.view.order.Doubts(entries)
+	doubts := c.view.order.Doubts(entries)
 	if thin != nil && err == nil {
 		entries = thin(entries)
 	}
-	return entries, doubts, err
+	return entries, func([]event.Entry) event.Spans { return doubts }, err
 }
 
 // historyByPage shows the thinner the history a page at a time. An entry that is out of position order belongs on an
 // earlier page than its own, so those are fetched first.
-func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
+func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry, _ Doubter, _ error) {
 	order := c.view.order
 	moved, err := c.moved()
 	if err != nil {
@@ -119,7 +122,7 @@ func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry
 		}
 		return entries
 	})
-	return entries, ends.doubts(c.view, entries), err
+	return entries, func(some []event.Entry) event.Spans { return ends.doubts(c.view, some) }, err
 }
 
 func (c chain) isMoved(e event.Entry) bool { return c.view.order.Away(e.Position) }

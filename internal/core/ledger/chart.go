@@ -20,6 +20,8 @@ type Chart struct {
 	Doubtful event.Spans
 	// Unplaced is the positions of the entries that may follow others which are listed after them.
 	Unplaced event.Spans
+	// UnplacedAmong finds them among the entries that a thinner left out too.
+	UnplacedAmong Doubter
 	// Seconds is the later stamps of events that were stamped twice, which Entries leaves out.
 	Seconds []event.Entry
 	// Imported is set if any entry had another position before, even one that a thinner dropped.
@@ -67,7 +69,7 @@ type chartReader struct {
 }
 
 func (r *chartReader) read(thin event.Thinner, watch watcher) (_ Chart, err error) {
-	r.chart.Entries, r.chart.Unplaced, err = r.history(thin, func(entries []event.Entry, decodedPage int) {
+	r.chart.Entries, r.chart.UnplacedAmong, err = r.history(thin, func(entries []event.Entry, decodedPage int) {
 		watch(entries, decodedPage)
 		r.clear(entries)
 		r.noteExceptions(entries)
@@ -75,6 +77,7 @@ func (r *chartReader) read(thin event.Thinner, watch watcher) (_ Chart, err erro
 	if err != nil {
 		return Chart{}, err
 	}
+	r.chart.Unplaced = r.chart.UnplacedAmong(r.chart.Entries)
 	r.chart.Doubtful = r.unnamed.Minus(r.cleared)
 	return r.chart, nil
 }

@@ -56,8 +56,12 @@ func (v *View) Charts() event.ChartReader {
 func (v *View) PlacedCharts() event.ChartReader {
 	chainOf := v.chains()
 	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
-		entries, doubts, err := chainOf(entity).history(thin, nil)
-		return slices.DeleteFunc(entries, func(e event.Entry) bool { return doubts.Has(e.Position) }), err
+		entries, doubtsAmong, err := chainOf(entity).history(thin, nil)
+		if err != nil {
+			return nil, err
+		}
+		doubts := doubtsAmong(entries)
+		return slices.DeleteFunc(entries, func(e event.Entry) bool { return doubts.Has(e.Position) }), nil
 	}
 }
 

@@ -147,15 +147,13 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 		return false, nil
 	case streamed && fits && (!read.plain(c.Entity) || c.room.total <= int64(need.Weight)*3/2): // which it has room for
 		return false, nil
-	case streamed && read.holdsBack(c.Entity):
-		return false, nil
 	}
 	c.Records += omitted
 	if c.Patient != nil { // which leaves out those of the patients that it was split from
 		c.Records = c.Patient.Records
 	}
 	if streamed {
-		if err := c.startStream(ctx, site, read); err != nil {
+		if err := a.startStream(ctx, c, site, read); err != nil {
 			return false, err
 		}
 	}
@@ -172,11 +170,16 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 }
 
 // startStream prepares to send a timeline that is too long to keep.
-func (c *chart) startStream(ctx context.Context, site clinic.Site, read reading) (err error) {
+func (a *api) startStream(ctx context.Context, c *chart, site clinic.Site, read reading) (err error) {
 	kept := func(e event.Entity) []event.Entry { return read[e].Entries }
 	c.stream, err = site.Lines(c.Entity, kept, func(e event.Entity, thin event.Thinner) error { return c.again[e](thin) })
-	if err == nil {
-		c.stream.Share, err = c.room.admitStream(ctx, c.stream.Reread())
+	if err != nil {
+		return err
+	}
+	allAtOnce, err := c.room.admitStream(ctx, c.stream.Reread())
+	if !allAtOnce {
+		c.stream.AtOnce = mostStreamed
+		c.stream.Spill = a.spill
 	}
 	if err != nil || read.plain(c.Entity) {
 		return err
@@ -198,15 +201,6 @@ func (read reading) plain(of event.Entity) bool {
 	return chains == 1
 }
 
-// holdsBack reports whether a rebuild keeps some of a chart's entries from its readers. A second reading could not tell which.
-func (read reading) holdsBack(of event.Entity) bool {
-	for entity, c := range read {
-		if record.TypeOf(entity) == record.TypeOf(of) && c.Unplaced && c.Standing.State == server.Rebuilding {
-			return true
-		}
-	}
-	return false
-}
 
 // listsRecords reports whether the chart may say whose each of its records is, old notes and all.
 func (c *chart) listsRecords() bool {
@@ -236,8 +230,15 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 			own = thin(entries)
 			return own
 		})
+		heldBack := read[e].HeldBack
 		c.again[e] = func(other event.Thinner) error {
-			_, err := load(other)
+			_, err := load(func(entries []event.Entry) []event.Entry {
+				if heldBack != nil {
+					hidden := heldBack(entries)
+					entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return hidden.Has(e.Position) })
+				}
+				return other(entries)
+			})
 			return err
 		}
 		if abridged && read[e].Spared {

@@ -10,14 +10,8 @@ import (
 	"lifeboat/internal/service/api/reply"
 )
 
-const (
-	// mostStreamed is how many pages there is room for, as long chains are read side by side.
-	mostStreamed = 12
-	// A page has room for at least so many of the largest records.
-	largestInPage = 12
-	// mostReadings bounds the work on a chain that is read once for each share of it.
-	mostReadings = 8
-)
+// mostStreamed is how many pages there is room for, as long chains are read side by side.
+const mostStreamed = 12
 
 // A chartRoom is the room that one request has for the chains of its chart.
 type chartRoom struct {
@@ -56,23 +50,15 @@ func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridg
 func (room *chartRoom) fitsWhole() bool { return room.total <= room.largest }
 
 // admitStream trades the room of an abridged chart for room in which to send all of it, which may take minutes.
-// If that is too little for a page of each chain, it gives the share that each may keep.
-func (room *chartRoom) admitStream(ctx context.Context, chains []event.Entity) (share int, _ error) {
-	var pages, heaviest int64
+// It reports whether that is enough for a page of each chain at once.
+func (room *chartRoom) admitStream(ctx context.Context, chains []event.Entity) (allAtOnce bool, _ error) {
+	var pages int64
 	for _, e := range chains {
 		pages += min(room.weights[e], room.page)
-		heaviest = max(heaviest, room.weights[e])
 	}
-	if pages > mostStreamed*room.page {
-		pages = mostStreamed * room.page
-		// One chain at a time has a page, and each may pass its share by a record.
-		share = int((pages-room.page)/int64(len(chains))) - int(room.page)/largestInPage
-		if heaviest > mostReadings*int64(share) {
-			return 0, room.tooLarge()
-		}
-	}
+	most := mostStreamed * room.page
 	defer room.large.Release()
-	return share, room.huge.Raise(ctx, min(room.total, abridgedChartBytes+pages))
+	return pages <= most, room.huge.Raise(ctx, min(room.total, abridgedChartBytes+min(pages, most)))
 }
 
 func (room *chartRoom) tooLarge() error {

@@ -9,7 +9,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -105,13 +104,7 @@ func TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, server.Config{})
 	s.joinLongWristbands(80, 6, 10_000)
-	s.api.lanes.abridgedWeight = 200_000
-	s.api.lanes.largestChart = 1 << 20
-	answer := s.do(request{path: v1 + "charts/patient/P-0"})
-	if answer.Code != http.StatusOK && answer.Code != http.StatusInsufficientStorage {
-		t.Fatalf("status %d: %s", answer.Code, answer.Body)
-	}
-	knownbug.Expect(t, "K31", answer.Code == http.StatusOK, "it is refused: %s", answer.Body)
+	s.expectSameWhenHuge(nil, "P-0")
 }
 
 func TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack(t *testing.T) {
@@ -140,7 +133,7 @@ func TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack(t *testing.T) {
 	s.api.lanes.largestChart = 1 << 20
 	s.expect(request{path: path + "&last=1"}, http.StatusOK, fields{"timeline.0.id": whole.Get("20.id").Str})
 	answer := s.do(request{path: path})
-	if answer.Code != http.StatusInsufficientStorage && gjson.Get(answer.Body.String(), "timeline").Raw != whole.Raw {
+	if gjson.Get(answer.Body.String(), "timeline").Raw != whole.Raw {
 		t.Fatalf("status %d, and not the timeline that was read whole: %.600s", answer.Code, answer.Body)
 	}
 
@@ -148,7 +141,6 @@ func TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack(t *testing.T) {
 		p.SetAwake(true)
 	}
 	s.await(v1+"charts/patient/P", fields{"records": "22", "timeline.#": "22"})
-	knownbug.Expect(t, "K31", answer.Code == http.StatusOK, "it is refused until the rebuild ends: %s", answer.Body)
 }
 
 func TestAHugeChartThatWasSplitHasOnlyItsOwnRecords(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
 
 const (
@@ -44,7 +43,9 @@ func heavyMergedChart(t *testing.T, into func(band int) int) gjson.Result {
 func TestAChartThatIsTooHeavyToSumUpStillShowsAllThatIsStruck(t *testing.T) {
 	t.Parallel()
 	struck := heavyMergedChart(t, func(int) int { return 0 }).Get("timeline.#.struck|#").Int()
-	knownbug.Expect(t, "N446", struck == heavyBands, "%d of %d are marked", struck, heavyBands)
+	if struck != heavyBands {
+		t.Errorf("%d of %d are marked", struck, heavyBands)
+	}
 }
 
 func TestAHeavyChartClaimsEveryRecordOnlyIfItHasFollowedEveryMerge(t *testing.T) {

@@ -1000,7 +1000,33 @@ components:
               id: { type: string }
               text: { type: string }
               orders: { type: array, items: { type: object, properties: { id: { type: string }, text: { type: string } } } }
-        discharged: { type: string }
+        claimed: { $ref: "#/components/schemas/Texts" }
+        claimed_beds: { type: array, items: { type: object, properties: { ward: { type: string }, bed: { type: string } } } }
+        discharged: { type: string, description: How the latest stay ended. A patient with `to_sort` is on the board all the same. }
+        stay: { type: string, description: Names the latest stay. Give it as a record's `stay` to file the record there. }
+        stays:
+          type: array
+          items:
+            type: object
+            required: [id, arrived]
+            properties:
+              id: { type: string }
+              arrived: { type: integer, format: int64 }
+              left: { type: integer, format: int64 }
+              outcome: { type: string }
+              to: { type: string }
+              unconfirmed: { type: boolean, description: Records leave its start or its end in doubt. }
+        to_sort:
+          type: array
+          description: Records that could be of either of two stays. A `filing` of the `records` into `earlier` or `later` says which.
+          items:
+            type: object
+            required: [records, text, earlier, later]
+            properties:
+              records: { $ref: "#/components/schemas/Texts" }
+              text: { type: string }
+              earlier: { type: string }
+              later: { type: string }
         merged_into: { type: string }
         alerts: { $ref: "#/components/schemas/Alerts" }
         more_alerts: { type: integer }

@@ -2,13 +2,20 @@ package api
 
 import (
 	"bufio"
+	"encoding/gob"
 	"encoding/json"
+	"errors"
+	"io"
+	"iter"
 	"net/http"
 	"strconv"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export/jsontext"
+	"lifeboat/internal/service/spool"
 )
 
 // sendAt is how much of a timeline is gathered before it is sent.
@@ -76,4 +83,43 @@ func appendLine(b []byte, r *record.Record, author string) []byte {
 		return append(b, `,"missing":true}`...)
 	}
 	return append(append(append(b, `,"body":`...), r.Body...), '}')
+}
+
+// spill writes some records to the disk, and only then yields them. So the pages that they came from need not stay in memory.
+func (a *api) spill(records iter.Seq[*record.Record], yield func(*record.Record) bool) (err error) {
+	type line struct {
+		Entry      *event.Entry
+		WrongClock bool
+	}
+	file, err := spool.New(a.host.Dir())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Discard()) }()
+	var zone *time.Location
+	written := 0
+	encoder := gob.NewEncoder(file)
+	for r := range records {
+		if err := encoder.Encode(line{r.Entry, r.WrongClock}); err != nil {
+			return err
+		}
+		zone = r.Zone
+		written++
+	}
+	return file.ReadBack(func(from io.Reader) error {
+		decoder := gob.NewDecoder(from)
+		for range written {
+			var l line
+			if err := decoder.Decode(&l); err != nil {
+				return err
+			}
+			r := record.NewRecord(l.Entry)
+			r.Zone = zone
+			r.WrongClock = l.WrongClock
+			if !yield(r) {
+				break
+			}
+		}
+		return nil
+	})
 }

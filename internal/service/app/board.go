@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -247,8 +248,8 @@ func (b *board) putPatient(s clinic.Summary, ward string) {
 }
 
 // namings gives what each of a patient's keys is to be found by.
-func namings(s clinic.Summary, family map[string]clinic.Summary) map[string]clinic.Naming {
-	all := map[string]clinic.Naming{}
+func namings(s clinic.Summary, family map[string]clinic.Summary) map[string]identity.Naming {
+	all := map[string]identity.Naming{}
 	for _, key := range s.Keys {
 		naming := family[key].Naming
 		if len(s.Rivals) > 0 {
@@ -286,14 +287,18 @@ func (a *App) wardBoard() []clinic.Summary {
 type Row struct {
 	clinic.Summary
 	OpenAlerts int `json:"open_alerts"`
+	// SharesBed says that another patient on the board is recorded in the same bed.
+	SharesBed bool `json:"shares_bed,omitempty"`
 	// Hazards are the kinds of those that are dangers to the patient.
 	Hazards []string `json:"hazards,omitempty"`
 }
 
 func (a *App) rows() []Row {
 	rows := []Row{}
-	for _, s := range a.wardBoard() {
-		row := Row{Summary: s, OpenAlerts: len(s.Alerts)}
+	board := a.wardBoard()
+	beds := byBed(board)
+	for _, s := range board {
+		row := Row{Summary: s, OpenAlerts: len(s.Alerts), SharesBed: len(beds[bedOf(s)]) > 1}
 		for _, alert := range s.Alerts {
 			if alert.Hazard && !slices.Contains(row.Hazards, alert.Kind) {
 				row.Hazards = append(row.Hazards, alert.Kind)

@@ -93,7 +93,8 @@ func TestFindFollowsCorrectionsOfAMergedChart(t *testing.T) {
 	slip := a.write("P-2", "register", `"body":{"name":"Bashir"}`)
 	merge := a.write("P-2", "merge", both+`,"body":{"into":"P-1"}`)
 	a.write("P-1", "correction", fmt.Sprintf(`"body":{"target":"%s"}`, slip))
-	a.finds("P-", Match{Key: "P-1", Name: "Imani", Ward: "2"}, Match{Key: "P-2", Name: "Mango River", Ward: "2"})
+	a.finds("P-", Match{Key: "P-1", Name: "Imani", Ward: "2"})
+	a.finds("Mango", Match{Key: "P-2", Name: "Mango River", Ward: "2"})
 	a.write("P-2", "correction", fmt.Sprintf(`%s,"body":{"target":"%s"}`, both, merge))
 	a.finds("P-", Match{Key: "P-1", Name: "Imani", Ward: "1"}, Match{Key: "P-2", Name: "Bashir", Ward: "2"})
 }

@@ -29,6 +29,7 @@ func (c *check) draft(d Draft) ([]string, error) {
 		warnings = slices.Concat(warnings, c.doubtsOfPatient(who), c.doubtsOfUnread())
 		warnings = append(warnings, c.doubtsOfColleagues(w, who)...)
 	}
+	warnings = append(warnings, c.bedWarnings(w)...)
 	return append([]string{}, warnings...), err
 }
 

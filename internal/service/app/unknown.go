@@ -3,7 +3,7 @@ package app
 import (
 	"crypto/rand"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 )
 
 // An Unknown is the wristband and the alias for a patient who cannot give a name.
@@ -13,6 +13,6 @@ type Unknown struct {
 }
 
 func unknown(any) (u Unknown, err error) {
-	u.Key, u.Alias, err = clinic.Unknown(rand.Reader)
+	u.Key, u.Alias, err = identity.Unknown(rand.Reader)
 	return u, err
 }

@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -131,7 +132,7 @@ func (f filter) fitsDrug(r *record.Record, ordered map[event.ID]string) bool {
 }
 
 func (f filter) fitsCarer(site clinic.Site, r *record.Record) bool {
-	fits := func(name string) bool { return remembered(f.carers, name, f.Carer, clinic.NamesPerson) }
+	fits := func(name string) bool { return remembered(f.carers, name, f.Carer, identity.NamesPerson) }
 	return f.Carer == "" || slices.ContainsFunc([]string{site.Author(r.ID), r.Field("by"), r.Field("recorder"), r.Field("team")}, fits)
 }
 

@@ -85,7 +85,9 @@ func (d drawn) checkPatientList() {
 		}
 		var allergies []string
 		for _, a := range p.Allergies {
-			allergies = append(allergies, a.Substance)
+			if !slices.Contains(allergies, a.Substance) {
+				allergies = append(allergies, a.Substance)
+			}
 		}
 		for column, want := range map[string]string{
 			"name": p.Name, "sex": p.Sex, "age": p.Age, "complaint": p.Complaint, "blood_group": p.BloodGroup, "triage": p.Triage.Category,

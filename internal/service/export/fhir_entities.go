@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
@@ -92,7 +93,7 @@ func patient(p clinic.Summary, replaces []string) object {
 			concept(p.Name),
 			when(p.Alias != "", object{{"use", "temp"}, {"text", p.Alias}}),
 		}},
-		{"gender", cmp.Or(clinic.SexOf(p.Sex), otherGenders[words.Fold(p.Sex)])},
+		{"gender", cmp.Or(identity.SexOf(p.Sex), otherGenders[words.Fold(p.Sex)])},
 		{"birthDate", when(isDate(p.Born), p.Born)},
 		{"deceasedBoolean", when(p.Discharged == stays.OutcomeDied, true)},
 		{"link", links},

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/service/spool"
+
 	"github.com/klauspost/compress/flate"
 	"github.com/tidwall/gjson"
 )
@@ -18,11 +20,11 @@ const streamedType = "Observation"
 
 // writeFHIRZip writes a zip with one NDJSON file for each type of resource, as FHIR's bulk import wants.
 func writeFHIRZip(w io.Writer, src Source, standing Standing, scratch string) (err error) {
-	files := &typeFiles{zip: zip.NewWriter(w), scratch: scratch, byType: map[string]io.Writer{}, spools: map[string]*spool{}}
+	files := &typeFiles{zip: zip.NewWriter(w), scratch: scratch, byType: map[string]io.Writer{}, spools: map[string]*spool.Spool{}}
 	files.zip.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
 	defer func() {
 		for _, s := range files.spools {
-			err = errors.Join(err, s.discard())
+			err = errors.Join(err, s.Discard())
 		}
 	}()
 	if err := writeFHIR(files, src, standing); err != nil {
@@ -33,7 +35,7 @@ func writeFHIRZip(w io.Writer, src Source, standing Standing, scratch string) (e
 		if err != nil {
 			return err
 		}
-		if err := files.spools[resourceType].copyTo(file); err != nil {
+		if err := files.spools[resourceType].CopyTo(file); err != nil {
 			return err
 		}
 	}
@@ -45,7 +47,7 @@ type typeFiles struct {
 	zip     *zip.Writer
 	scratch string
 	byType  map[string]io.Writer
-	spools  map[string]*spool
+	spools  map[string]*spool.Spool
 }
 
 func (t *typeFiles) Write(lines []byte) (int, error) {
@@ -70,7 +72,7 @@ func (t *typeFiles) fileOf(resourceType string) (io.Writer, error) {
 		t.byType[resourceType] = file
 		return file, err
 	}
-	s, err := newSpool(t.scratch)
+	s, err := spool.New(t.scratch)
 	if err != nil {
 		return nil, err
 	}

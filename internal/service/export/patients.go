@@ -107,7 +107,9 @@ func patientCells(c clinic.Case, standing string) []string {
 	var arrived, discharged, to string
 	var allergies, operations []string
 	for _, allergy := range c.Allergies {
-		allergies = append(allergies, allergy.Substance)
+		if !slices.ContainsFunc(allergies, func(listed string) bool { return strings.EqualFold(listed, allergy.Substance) }) {
+			allergies = append(allergies, allergy.Substance)
+		}
 	}
 	for _, stay := range c.Stays {
 		for _, r := range stay.Landmarks {

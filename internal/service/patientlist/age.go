@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/sheet"
 )
@@ -24,7 +24,7 @@ var (
 
 // readAge keeps a word such as "adult". It refuses numbers that are no age, which are usually another column's.
 func readAge(cell string) (string, error) {
-	if _, ok := clinic.YearsOf(cell); !ok && strings.ContainsFunc(cell, unicode.IsDigit) {
+	if _, ok := identity.YearsOf(cell); !ok && strings.ContainsFunc(cell, unicode.IsDigit) {
 		return "", fmt.Errorf(`%q is not an age such as 34 or "6 months"`, cell)
 	}
 	return cell, nil
@@ -43,7 +43,7 @@ func isSpanOfTime(cell string) bool { return spanOfTime.MatchString(words.Fold(u
 
 // yearsIn gives the length of a unit of age. S may be for semanas, though a chart reads "40s" as years.
 func yearsIn(unit string) (float64, bool) {
-	years, ok := clinic.YearsOf("1 " + unitWord(unit))
+	years, ok := identity.YearsOf("1 " + unitWord(unit))
 	return years, ok && words.Fold(unit) != "s" && strings.ContainsFunc(unit, unicode.IsLetter)
 }
 
@@ -54,7 +54,7 @@ func readAgeIn(cell, unit string) (string, error) {
 		return "", fmt.Errorf("its unit, %q, is not years, months, weeks or days", unit)
 	}
 	whole := cell + " " + unitWord(unit)
-	if _, bare := clinic.YearsOf(whole); bare && length != 1 {
+	if _, bare := identity.YearsOf(whole); bare && length != 1 {
 		return whole, nil
 	}
 	_, own, _ := words.Amount(words.Fold(cell))
@@ -89,8 +89,8 @@ func (t table) isAgeUnit(column int) bool {
 
 // wholeAge chooses between a column of years and one of months: the greater is the one that says most.
 func wholeAge(a, b string) string {
-	first, _ := clinic.YearsOf(a)
-	second, _ := clinic.YearsOf(b)
+	first, _ := identity.YearsOf(a)
+	second, _ := identity.YearsOf(b)
 	if second > first {
 		return b
 	}
@@ -104,7 +104,7 @@ func (p *Patient) checkAge(now time.Time) {
 	if err != nil {
 		birth, err = time.Parse(time.DateOnly, p.Fields[born]+"-07-01")
 	}
-	given, ok := clinic.YearsOf(p.Fields[age])
+	given, ok := identity.YearsOf(p.Fields[age])
 	since := now.Sub(birth).Hours() / hoursInAYear
 	if ok && err == nil && math.Abs(math.Floor(since)-math.Floor(given)) > max(slackYears, slackShare*given) {
 		p.refuse("Its age, %s, does not fit a birth in %d. Mend one, or leave it empty.", p.Fields[age], birth.Year())

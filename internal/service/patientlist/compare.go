@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -66,7 +67,7 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 		}
 	}
 	check(name, words.Fold(p.Fields[name]) == words.Fold(c.Name))
-	check(sex, clinic.SexOf(p.Fields[sex]) == clinic.SexOf(c.Sex))
+	check(sex, identity.SexOf(p.Fields[sex]) == identity.SexOf(c.Sex))
 	check(age, words.Fold(p.Fields[age]) == words.Fold(c.Age))
 	check(born, p.Fields[born] == c.Born)
 	check(bloodGroup, blood.SameGroup(p.Fields[bloodGroup], c.BloodGroup))

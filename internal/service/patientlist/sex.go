@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/words"
 )
 
@@ -26,7 +26,7 @@ func sexWord(cell string) string { return strings.Trim(words.Fold(cell), " .") }
 // feminine is how many cells write a woman in a way that leaves M for a man.
 func (s sexWords) feminine() (n int) {
 	for word, count := range s {
-		if word != "mujer" && clinic.SexOf(word) == clinic.Female {
+		if word != "mujer" && identity.SexOf(word) == identity.Female {
 			n += count
 		}
 	}
@@ -43,9 +43,9 @@ func (s sexWords) inSpanish(letter string) string {
 	}
 	switch {
 	case forWoman == 0 && proves(forMan, s[letter]):
-		return clinic.Male
+		return identity.Male
 	case forMan == 0 && proves(forWoman, s[letter]):
-		return clinic.Female
+		return identity.Female
 	}
 	return ""
 }
@@ -57,11 +57,11 @@ func (s sexWords) read(heading, cell string) (string, error) {
 	spanish := strings.Contains(heading, "sexo")
 	// Under an English heading, only the cells can show that a list was filled in in Spanish.
 	mayBeSpanish := !strings.Contains(heading, "sexe") && s.feminine() == 0 && s["h"]+s["v"]+s["hombre"] > 0
-	switch known := clinic.SexOf(cell); {
+	switch known := identity.SexOf(cell); {
 	case spanish && (word == "m" || word == "h") && s.inSpanish(word) != "":
 		return s.inSpanish(word), nil
 	case spanish && word == "v":
-		return clinic.Male, nil
+		return identity.Male, nil
 	case spanish && word == "m":
 		return "", fmt.Errorf("%q could be masculino or mujer; write the word in full", cell)
 	case word == "h" && (spanish || s["v"] > 0):

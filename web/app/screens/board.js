@@ -42,6 +42,7 @@ function row(patient, ward) {
       dueLines(patient),
       patient.hazards?.map((kind) => h("small", { class: "danger" }, `Hazard: ${hazardNames[kind] ?? kind}`)),
       patient.to_sort && patient.discharged && h("small", { class: "caution" }, "Discharged, and may be back"),
+      patient.shares_bed && h("small", { class: "caution" }, "Another patient is recorded in this bed"),
       patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
       patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
     ),

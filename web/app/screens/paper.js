@@ -4,7 +4,7 @@ import { call } from "../engine.js";
 import { printAfresh } from "../navigation.js";
 import { button, section } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
-import { alertText, capital, count, dotted, nameOf, standingAlerts, wardName } from "../words.js";
+import { alertText, capital, count, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
@@ -104,6 +104,8 @@ export function paperScreen(key) {
   const draw = async () => {
     const paper = await call("paper", key);
     const { name } = await call("status");
+    // paper.css prints this at the foot of every page.
+    document.documentElement.style.setProperty("--patient", `"${CSS.escape(dotted(nameOf(paper), paper.key))}"`);
     const notes = paper.earlier_notes > 0 ? "Latest notes (earlier ones are left out)" : "Notes";
     return [
       button("Print", printAfresh, "primary wide"),

@@ -52,6 +52,8 @@ type progress struct {
 	Withdrawn map[event.Entity][]event.ID
 	// Namers is the record that each card's name is from, so that a card with no chart loses a name that is struck.
 	Namers map[event.Entity]event.ID
+	// MergedInto is the band that stands for each merged wristband, so that Find lists a patient once.
+	MergedInto map[string]string
 	// Cleared is the written-off positions that, by the server's last answer, can hide no entry of each chart.
 	Cleared map[event.Entity]event.Spans
 	// Sought is the other positions that, by that answer, may hide one and are on no reachable phone.

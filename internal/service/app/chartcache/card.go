@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/census"
@@ -73,9 +74,23 @@ func (c *Cache) note(card *Card, e *event.Entry) {
 		card.notePlace(e)
 	case record.KindMove, record.KindDischarge:
 		card.notePlace(e)
+	case record.KindMerge:
+		c.noteMerged(record.NewRecord(e).Merged())
 	case record.KindCorrection, record.KindSplit:
+		if len(e.Entities) > 1 { // it may undo a merge
+			c.noteMerged(card.Entity.Key, card.Entity.Key)
+		}
 		c.noteWithdrawn(card, record.NewRecord(e).Withdraws(card.Entity.Key))
 	}
+}
+
+func (c *Cache) noteMerged(key, into string) {
+	if c.read.MergedInto == nil {
+		c.read.MergedInto = map[string]string{}
+	}
+	band, survivor := record.KeyOf(key), record.KeyOf(into)
+	c.read.MergedInto[band] = survivor
+	delete(c.read.MergedInto, survivor)
 }
 
 func (c *Cache) noteWithdrawn(card *Card, ids []event.ID) {
@@ -97,7 +112,7 @@ func (c *Cache) noteName(card *Card, e *event.Entry) {
 	if slices.Contains(c.read.Withdrawn[card.Entity], e.ID) {
 		return
 	}
-	id := clinic.Identity{Name: card.Name, Alias: card.Alias}
+	id := identity.Identity{Name: card.Name, Alias: card.Alias}
 	id.Update(record.NewRecord(e))
 	if id.Name == card.Name && id.Alias == card.Alias {
 		return
@@ -131,11 +146,12 @@ func (card *Card) notePlace(e *event.Entry) {
 
 // Relabel puts a patient's cards right from the folded chart, since note takes names in the order that they arrive, and
 // cannot go back to an earlier one. Each of a merged patient's cards keeps its own name, as the merge may be undone.
-func (c *Cache) Relabel(patient clinic.Summary, namings map[string]clinic.Naming) {
+func (c *Cache) Relabel(patient clinic.Summary, namings map[string]identity.Naming) {
 	ward := patient.Place.Ward
 	left := patient.Discharged != "" && !patient.InCare()
 	var cards []*Card
 	for key, n := range namings {
+		c.noteMerged(key, patient.Key)
 		card := c.cards[event.Entity{Type: record.PatientType, Key: key}]
 		if card == nil || card.Owed && (c.asOf == 0 || c.Behind(card.Entity)) {
 			ward = "" // it may lack the last move, or the last name

@@ -38,7 +38,7 @@ func (c *Cache) hasRecords(entity event.Entity) bool {
 func searchForm(text string) string { return strings.ReplaceAll(words.Fold(text), "-", "") }
 
 // Find gives the cards of the patients who have every word of some text, however either is accented or spelt.
-// A wristband has one card, and the one that the text names comes first.
+// A patient has one card, and the one that the text names comes first.
 func (c *Cache) Find(text string) []Card {
 	words := strings.Fields(searchForm(text))
 	wanted := record.KeyOf(text)
@@ -55,6 +55,15 @@ func (c *Cache) Find(text string) []Card {
 		if other, met := byBand[band]; !met || betterCard(*card, other) {
 			byBand[band] = *card
 		}
+	}
+	for band, survivor := range c.read.MergedInto {
+		_, hasSurvivor := byBand[survivor]
+		if hasSurvivor && band != wanted {
+			delete(byBand, band)
+		}
+	}
+	if _, exact := byBand[wanted]; exact {
+		delete(byBand, c.read.MergedInto[wanted])
 	}
 	var found []Card
 	if exact, ok := byBand[wanted]; ok {

@@ -1,4 +1,4 @@
-package clinic
+package identity
 
 import (
 	"math"
@@ -77,9 +77,11 @@ func sameAge(a, b string) bool {
 // sameBirth allows for a date that is only a year, or a month.
 func sameBirth(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
 
-// rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
-// are not compared, since whoever merged them has said that they are one person.
-func rivals(in *record.Inbox, k record.Knowledge, p person) (rivals []Rival) {
+// Rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
+// are not compared, since whoever merged them has said that they are one person. It is given the discharge that ended
+// the last stay, or nil, and a way to put that in words.
+func (p *Person) Rivals(in *record.Inbox, end *record.Record, say func(*record.Record) string) (rivals []Rival) {
+	k := p.Knowledge
 	var bands []string
 	byBand := map[string]record.History{}
 	for _, r := range p.Of(record.KindRegister) {
@@ -89,7 +91,7 @@ func rivals(in *record.Inbox, k record.Knowledge, p person) (rivals []Rival) {
 		}
 	}
 	for _, band := range bands {
-		found := Site(in.Site).rivalsIn(k, byBand[band])
+		found := rivalsIn(in.Site, k, byBand[band])
 		if len(found) < 2 {
 			continue
 		}
@@ -102,7 +104,7 @@ func rivals(in *record.Inbox, k record.Knowledge, p person) (rivals []Rival) {
 			disputed = append(disputed, found[i].registrations...)
 		}
 		p.attribute(k, found)
-		sharedWristband(in, p, disputed)
+		p.sharedWristband(in, disputed, end, say)
 		rivals = append(rivals, found...)
 	}
 	return rivals
@@ -110,34 +112,26 @@ func rivals(in *record.Inbox, k record.Knowledge, p person) (rivals []Rival) {
 
 // sharedWristband raises some rivals' registrations. A discharge or a death makes it another alert, which must be
 // acknowledged afresh. So does an acknowledgement of the first by someone who had seen that.
-func sharedWristband(in *record.Inbox, p person, disputed record.History) {
+func (p *Person) sharedWristband(in *record.Inbox, disputed record.History, end *record.Record, say func(*record.Record) string) {
 	headline := "Wristband " + disputed[0].Key(record.PatientType) + " may be on more than one person"
-	end := p.stays.Last().Discharge
 	if end == nil {
-		in.Raise(record.AlertIdentity, headline, disputed, particulars)
+		in.Raise(record.AlertIdentity, headline, disputed, Particulars)
 		return
 	}
 	first := record.AlertID(record.AlertIdentity, disputed)
 	alert := in.Raise(record.AlertIdentity, headline+", and only one may have left. Acknowledging this takes them all off the boards", append(disputed, end), func(r *record.Record) string {
 		if r == end {
-			return Describe(r)
+			return say(r)
 		}
-		return particulars(r)
+		return Particulars(r)
 	})
 	alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(p.Of(record.KindAcknowledge), func(r *record.Record) bool {
 		return r.Field("alert") == first && r.GoesBy(end)
 	})
 }
 
-// mayBeSeveral reports whether such an alert is open. A discharge or a death may then be only one person's.
-func (p person) mayBeSeveral() bool {
-	in := record.Site(Site{}).NewInbox(event.Entity{}, p.History)
-	rivals(in, p.stays.Knowledge, p)
-	return slices.ContainsFunc(in.Alerts, func(a record.Alert) bool { return !a.Acknowledged })
-}
-
 // rivalsIn sorts one wristband's registrations into as few people as can be.
-func (s Site) rivalsIn(k record.Knowledge, registrations record.History) (rivals []Rival) {
+func rivalsIn(site record.Site, k record.Knowledge, registrations record.History) (rivals []Rival) {
 	claims := identityClaims(k, registrations)
 	for _, r := range registrations {
 		claim, ok := claims[r]
@@ -152,7 +146,7 @@ func (s Site) rivalsIn(k record.Knowledge, registrations record.History) (rivals
 		}
 		if i < 0 {
 			i = len(rivals)
-			rivals = append(rivals, Rival{Place: stays.Place{Ward: record.Site(s).WardOf(r.ID)}})
+			rivals = append(rivals, Rival{Place: stays.Place{Ward: site.WardOf(r.ID)}})
 		}
 		rivals[i].take(*claim)
 		rivals[i].Place = rivals[i].Place.Then(stays.PlaceOf(r))
@@ -197,7 +191,7 @@ func identityClaims(k record.Knowledge, registrations record.History) map[*recor
 }
 
 // attribute gives each rival their registrations, and the records whose authors had heard of that rival alone.
-func (p person) attribute(k record.Knowledge, rivals []Rival) {
+func (p *Person) attribute(k record.Knowledge, rivals []Rival) {
 	registers := map[*record.Record]int{}
 	for i, rival := range rivals {
 		for _, r := range rival.registrations {
@@ -227,8 +221,8 @@ func owner(k record.Knowledge, r *record.Record, rivals []Rival) int {
 	return i
 }
 
-// eitherOf names all the rivals, so that nothing shows one's name with another's age.
-func eitherOf(rivals []Rival) (either Identity) {
+// EitherOf names all the rivals, so that nothing shows one's name with another's age.
+func EitherOf(rivals []Rival) (either Identity) {
 	for _, t := range traits {
 		var values []string
 		for _, rival := range rivals {

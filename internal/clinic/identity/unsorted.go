@@ -1,11 +1,9 @@
-package clinic
+package identity
 
 import (
 	"slices"
 	"strconv"
 
-	"lifeboat/internal/clinic/blood"
-	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -18,7 +16,7 @@ type Unsorted struct {
 
 // A doubt is the records of one chart that were written by someone who took two patients for one.
 type doubt struct {
-	holder, other *person
+	holder, other *Person
 	records       record.History
 	why           string
 	stops         bool // the stopping of an order is in doubt too: it stands, but may have been meant for the other
@@ -26,11 +24,11 @@ type doubt struct {
 
 // doubts finds the records that were written while a merge or a split stood that is now undone, and those written without knowing
 // of a split. Both patients are given each doubt.
-func (f *family) doubts() map[*person][]doubt {
-	if len(f.people) == 1 {
+func (f *Family) doubts() map[*Person][]doubt {
+	if len(f.People) == 1 {
 		return nil
 	}
-	found := map[*person][]doubt{}
+	found := map[*Person][]doubt{}
 	add := func(d doubt, suspect func(*record.Record) bool) {
 		for _, r := range d.holder.History {
 			if r.Stands() && (r.Movable() || d.stops && r.Kind == record.KindOrder) && suspect(r) {
@@ -44,17 +42,17 @@ func (f *family) doubts() map[*person][]doubt {
 		}
 	}
 	undoing := map[event.ID]*record.Record{}
-	for _, r := range f.all.Of(record.KindCorrection) {
+	for _, r := range f.All.Of(record.KindCorrection) {
 		undoing[r.Ref("target")] = r
 	}
-	ties := slices.DeleteFunc(slices.Clone(f.all), func(tie *record.Record) bool {
+	ties := slices.DeleteFunc(slices.Clone(f.All), func(tie *record.Record) bool {
 		return tie.Missing || (tie.Kind != record.KindMerge || undoing[tie.ID] == nil) && tie.Kind != record.KindSplit
 	})
 	f.cutShort = len(ties) > record.MostTies
 	for _, tie := range record.Tail(ties, record.MostTies) {
 		fromKey, intoKey := tie.Merged()
-		from := f.wearer(fromKey)
-		into := f.wearer(intoKey)
+		from := f.Wearer(fromKey)
+		into := f.Wearer(intoKey)
 		switch undo := undoing[tie.ID]; {
 		case from == into:
 		case tie.Kind == record.KindMerge && undo != nil:
@@ -74,7 +72,7 @@ func (f *family) doubts() map[*person][]doubt {
 
 // unawareOf tells the records that a split may have missed: those written at the same time as it, whichever was stamped
 // first, and all of a wristband that was merged in by someone who had not heard of it.
-func (p person) unawareOf(split *record.Record) func(*record.Record) bool {
+func (p *Person) unawareOf(split *record.Record) func(*record.Record) bool {
 	var seen, aware record.Links // by the merges that the split's author knew of, and by those too that knew of the split
 	for _, merge := range p.Of(record.KindMerge) {
 		if split.Knew(merge) {
@@ -113,52 +111,48 @@ func (p person) unawareOf(split *record.Record) func(*record.Record) bool {
 func (d doubt) unsorted() record.History {
 	splits := slices.DeleteFunc(record.Tail(d.holder.Of(record.KindSplit), record.MostTies), func(split *record.Record) bool {
 		from, into := split.Merged()
-		return d.holder.family.wearer(from) != d.holder || d.holder.family.wearer(into) != d.other
+		return d.holder.family.Wearer(from) != d.holder || d.holder.family.Wearer(into) != d.other
 	})
-	k := d.holder.stays.Knowledge
+	k := d.holder.Knowledge
 	return slices.DeleteFunc(d.records, func(r *record.Record) bool {
 		return r.Refiled != "" && r.Movable() || slices.ContainsFunc(splits, func(split *record.Record) bool { return r.Before(split) && k.Saw(split, r) })
 	})
 }
 
-// allergies has the patient's own, and those on another chart that may be theirs.
-func (p person) allergies() []drugs.Allergy {
-	return append(drugs.Allergies(p.Of(record.KindAllergy, record.KindRegister)...), p.allergiesInDoubt()...)
-}
+func (p *Person) doubts() []doubt { return p.family.unsorted[p.family.Wearer(p.Survivor)] }
 
-func (p person) allergiesInDoubt() (all []drugs.Allergy) {
+// InDoubt gives the records on this patient's chart that may be another's, and those on other charts that may be theirs.
+func (p *Person) InDoubt() (own, others record.History) {
 	for _, d := range p.doubts() {
-		if d.holder.survivor != p.survivor {
-			all = append(all, drugs.Allergies(d.records.Of(record.KindAllergy, record.KindRegister)...)...)
+		if d.holder.Survivor == p.Survivor {
+			own = append(own, d.records...)
+		} else {
+			others = append(others, d.records...)
 		}
 	}
-	return all
+	return own, others
 }
 
-func (p person) doubts() []doubt { return p.family.unsorted[p.family.wearer(p.survivor)] }
-
-// unsorted raises each doubt on both charts. Until a split ends it, a blood group in it shows on neither.
-func unsorted(in *record.Inbox, p person, sum *Summary) {
+// Unsorted raises each such doubt, and lists those that are to be settled on this chart. Records are put in words by say.
+func (p *Person) Unsorted(in *record.Inbox, say func(*record.Record) string) (all []Unsorted) {
 	in.CutShort = in.CutShort || p.family.cutShort
 	for _, d := range p.doubts() {
 		const mostNamed = 3
 		named := d.records[max(len(d.records)-mostNamed, 0):]
-		headline := d.why + ", so these records on " + d.holder.survivor + " may belong to " + d.other.survivor
+		headline := d.why + ", so these records on " + d.holder.Survivor + " may belong to " + d.other.Survivor
 		if more := len(d.records) - len(named); more > 0 {
 			headline += ", as may " + strconv.Itoa(more) + " before them"
 		}
-		alert := in.Raise(record.AlertUnsorted, headline, named, Describe)
-		alert.Remedy = "Open " + d.holder.survivor + " and sort its records to settle it."
-		if d.holder.survivor != p.survivor {
+		alert := in.Raise(record.AlertUnsorted, headline, named, say)
+		alert.Remedy = "Open " + d.holder.Survivor + " and sort its records to settle it."
+		if d.holder.Survivor != p.Survivor {
 			continue
 		}
-		unsorted := Unsorted{Other: d.other.survivor}
+		unsorted := Unsorted{Other: d.other.Survivor}
 		for _, r := range d.records {
 			unsorted.Records = append(unsorted.Records, r.ID)
 		}
-		sum.Unsorted = append(sum.Unsorted, unsorted)
-		if len(blood.Groupings(d.records)) > 0 {
-			sum.withholdGroup()
-		}
+		all = append(all, unsorted)
 	}
+	return all
 }

@@ -1,4 +1,4 @@
-package clinic
+package identity
 
 import (
 	"slices"
@@ -9,13 +9,13 @@ import (
 
 // returnStops gives a stop, and its corrections, to the patient whose order it names, if it was written on another's
 // wristband while the two were merged.
-func (f *family) returnStops() {
-	unmerged := f.all.Unmerged()
+func (f *Family) returnStops() {
+	unmerged := f.All.Unmerged()
 	if len(unmerged) == 0 {
 		return
 	}
 	byID := map[event.ID]*record.Record{}
-	for _, r := range f.all {
+	for _, r := range f.All {
 		byID[r.ID] = r
 	}
 	onChartOf := func(r, subject *record.Record) bool {
@@ -23,7 +23,7 @@ func (f *family) returnStops() {
 			return f.links.Survivor(record.KeyOf(key)) == f.links.Survivor(subject.Band())
 		})
 	}
-	for _, r := range f.all {
+	for _, r := range f.All {
 		subject := byID[r.Subject()]
 		follows := subject != nil && (r.Kind == record.KindOrder || subject.Refiled != "" && !subject.Movable())
 		if follows && len(subject.PatientKeys()) == 1 && !onChartOf(r, subject) && slices.ContainsFunc(unmerged, r.GoesBy) {

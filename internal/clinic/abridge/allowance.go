@@ -1,8 +1,11 @@
-package clinic
+// Package abridge bounds the memory that a fold takes, by leaving out of a very long chart the records that its state does not rest on.
+package abridge
 
 import (
+	"cmp"
 	"time"
 
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -24,31 +27,36 @@ type Need struct {
 // is still too much is any of that cut, and the chart then says so.
 type Allowance struct {
 	need     Need
-	read     event.ChartReader
+	Source   event.ChartReader
 	zone     *time.Location
 	spent    int
 	abridged map[event.Entity]*abridger // the chains that lost any entry
-	amended  amendedIDs                 // known only to a second reading
+	amended  map[event.ID]bool          // the records that corrections and splits name, which only a second reading knows
+	moved    map[event.ID]string        // and the key that each was moved to
+	// spentAmending is the weight of those corrections and splits, and of merges. They have a reserve, so that the last of
+	// many long chains still has room for them.
+	spentAmending int
 }
 
-// Within gives a site for one fold, which reads its chains within an allowance.
-func (s Site) Within(read event.ChartReader, need Need) (Site, *Allowance) {
-	if need.Weight == 0 {
-		need.Weight = foldWeight
-	}
-	s.Abridged = &Allowance{need: need, read: read, zone: s.Zone}
-	s.Read = s.allowance().take
-	return s, s.allowance()
+// NewAllowance starts on one fold. The zone is the one in which a date alone is read.
+func NewAllowance(source event.ChartReader, need Need, zone *time.Location) *Allowance {
+	need.Weight = cmp.Or(need.Weight, foldWeight)
+	return &Allowance{Source: source, need: need, zone: zone}
 }
 
-func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
+// Read gives as much of an entity's chain as the fold needs and has room for.
+func (a *Allowance) Read(entity event.Entity) ([]event.Entry, error) {
 	chain := newAbridger(entity, a.need, a.spent)
 	chain.zone = a.zone
 	chain.amended = a.amended
-	entries, err := a.read(entity, chain.thin)
+	chain.reserve = a.need.Weight/4 - a.spentAmending
+	entries, err := a.Source(entity, chain.thin)
 	weight := 0
 	for i := range entries {
 		weight += entries[i].Weight()
+		if amends(&entries[i]) {
+			a.spentAmending += entries[i].Weight()
+		}
 	}
 	a.spent += max(weight, chain.weight)
 	if chain.omitted > 0 {
@@ -101,33 +109,49 @@ func (a *Allowance) Enough() bool {
 	return !a.anyChain(func(c *abridger) bool { return c.cut || c.omittedHoles > 0 || c.unbroken < a.need.Lines })
 }
 
-// countOmitted adds to a patient's summary the records that were left out of their chains.
-func (a *Allowance) countOmitted(p person, sum *Summary) {
-	if a == nil || len(a.abridged) == 0 {
-		return
-	}
-	own := p.family.wearer(p.survivor)
-	moved := p.family.all.Moves()
-	for _, entity := range p.family.chains {
-		chain := a.abridged[entity]
+// OmittedFrom gives how many records were left out of a patient's chains, and how many of those are missing.
+// The allowance may be nil.
+func (a *Allowance) OmittedFrom(f *identity.Family, p *identity.Person) (records, missing int) {
+	for _, entity := range f.Chains {
+		chain := a.chain(entity)
 		if chain == nil {
 			continue
 		}
-		ours, by := p.family.wearer(entity.Key) == own, 1
-		if ours {
-			sum.Records += chain.omitted
-			sum.Missing += chain.omittedHoles
-			by = -1
+		if f.Wearer(entity.Key) == p {
+			records += chain.omitted - len(chain.omittedAmended)
+			missing += chain.omittedHoles
 		}
-		for id, missing := range chain.omittedAmended {
-			if key, named := moved[id]; named && (p.family.wearer(key) == own) != ours {
-				sum.Records += by
-				if missing {
-					sum.Missing += by
-				}
+		for _, id := range chain.omittedAmended {
+			if f.Wearer(cmp.Or(a.moved[id], entity.Key)) == p {
+				records++
 			}
 		}
 	}
+	return records, missing
+}
+
+// ReadAgain reports whether a family must be read a second time, and if so prepares for that. A chain is thinned before the
+// corrections and splits that follow its records have been read. The second reading keeps every record that those name,
+// as far as there is room. The allowance may be nil.
+func (a *Allowance) ReadAgain(f *identity.Family) bool {
+	if a == nil || len(a.abridged) == 0 || a.need.Kinds != nil {
+		return false
+	}
+	a.amended = map[event.ID]bool{}
+	a.moved = f.All.Moves()
+	for id := range a.moved {
+		a.amended[id] = true
+	}
+	for _, r := range f.All.Of(record.KindCorrection) {
+		a.amended[r.Ref("target")] = true
+	}
+	if len(a.amended) == 0 {
+		return false
+	}
+	a.spent = 0
+	a.spentAmending = 0
+	clear(a.abridged)
+	return true
 }
 
 // WrongClocks implements record.Abridgement.
@@ -136,10 +160,4 @@ func (a *Allowance) WrongClocks(entity event.Entity) (map[event.ID]bool, bool) {
 		return chain.wrong, true
 	}
 	return nil, false
-}
-
-// allowance is nil unless the site came from Within.
-func (s Site) allowance() *Allowance {
-	a, _ := s.Abridged.(*Allowance)
-	return a
 }

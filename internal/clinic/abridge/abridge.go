@@ -1,4 +1,4 @@
-package clinic
+package abridge
 
 import (
 	"bytes"
@@ -28,18 +28,16 @@ type abridger struct {
 	due    int            // the weight at which it next drops entries
 
 	sieved  record.Openers
-	amended amendedIDs // these readings are all kept, and none counts among the latest
+	amended map[event.ID]bool // see Allowance
+	reserve int               // the weight of corrections, merges and splits that it may keep beyond its room
 
-	kept, weight int // of what it last returned
-	unbroken     int // how many of the last of those follow each other with none left out
-	omitted      int
-	omittedHoles int
-	cut          bool
-	cutTie       bool // a merge or a split is among what was cut
-	// omittedCare is the first of them that say something of a patient, since corrections may strike them all.
-	omittedCare []event.ID
-	// omittedAmended is those of them that a split may have moved, and whether each is missing.
-	omittedAmended map[event.ID]bool
+	kept, weight   int // of what it last returned
+	unbroken       int // how many of the last of those follow each other with none left out
+	omitted        int
+	omittedHoles   int
+	omittedAmended []event.ID // those that a correction or a split names, and that there was no room for
+	cut            bool
+	cutTie         bool // a merge or a split is among what was cut
 
 	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
 	clocks  record.ClockCheck
@@ -109,15 +107,8 @@ func (a *abridger) omit(e *event.Entry) {
 	a.omitted++
 	if e.Body == nil {
 		a.omittedHoles++
-	}
-	if a.amended[e.ID] && record.NewRecord(e).Movable() {
-		if a.omittedAmended == nil {
-			a.omittedAmended = map[event.ID]bool{}
-		}
-		a.omittedAmended[e.ID] = e.Body == nil
-	}
-	if len(a.omittedCare) <= mostNamedCare && record.NewRecord(e).Movable() {
-		a.omittedCare = append(a.omittedCare, e.ID)
+	} else if a.amended[e.ID] {
+		a.omittedAmended = append(a.omittedAmended, e.ID)
 	}
 }
 
@@ -168,7 +159,7 @@ func (a *abridger) matters(e *event.Entry) bool {
 		return kind == record.KindCorrection
 	}
 	_, known := record.KnownKinds[kind]
-	return known && !record.Observation(kind) || onTwoPatients(e) || a.amended.hasReading(e)
+	return known && !record.Observation(kind) || onTwoPatients(e) || a.amended[e.ID] && kind == record.KindVitals
 }
 
 // onTwoPatients is true of the entries that would be counted twice if they were left out of two merged chains.
@@ -181,11 +172,11 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 	wanted := make([]bool, len(entries))
 	var first record.Openers
 	for i := range entries {
-		wanted[i] = first.Has(i, &entries[i]) || a.matters(&entries[i])
+		wanted[i] = first.Has(i, &entries[i]) || a.matters(&entries[i]) || a.amended[entries[i].ID]
 	}
 	if a.need.Kinds == nil && record.TypeOf(a.entity) == record.PatientType {
 		a.markReadings(entries, wanted)
-		keepAfterTies(entries, wanted)
+		KeepAfterTies(entries, wanted)
 	}
 	keep := make([]bool, len(entries))
 	room := a.room
@@ -196,11 +187,19 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 		}
 		return keep[i]
 	}
+	reserve := a.reserve
+	for i := range slices.Backward(entries) {
+		if weight := entries[i].Weight(); amends(&entries[i]) && wanted[i] && weight <= reserve {
+			reserve -= weight
+			room -= weight
+			keep[i] = true
+		}
+	}
 	for rank := range rankCount {
 		for i := range slices.Backward(entries) {
 			if wanted[i] && rankOf(&entries[i]) == rank && !take(i) && a.matters(&entries[i]) {
 				a.cut = true
-				a.cutTie = a.cutTie || ties(entries[i])
+				a.cutTie = a.cutTie || Ties(entries[i])
 			}
 		}
 	}
@@ -270,8 +269,8 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	}
 	markLatest(func(*record.Record) bool { return true })
 	markLatest(func(r *record.Record) bool { return stays.SuggestsLife(record.Site{}, r) })
-	for _, m := range measures {
-		markLatest(func(r *record.Record) bool { return m.mayBeIn(r) && m.in(r) != "" })
+	for _, m := range record.Measures {
+		markLatest(func(r *record.Record) bool { return m.In(r) != "" })
 	}
 	markSupports(vitals, marked)
 	for i := range entries {
@@ -297,4 +296,29 @@ func markSupports(inOrder record.History, marked map[*event.Entry]bool) {
 			}
 		}
 	}
+}
+
+// amends reports whether an entry changes which others count, or whose they are.
+func amends(e *event.Entry) bool { return Ties(*e) || record.KindOf(e.Kind) == record.KindCorrection }
+
+// Ties reports whether an entry is a merge or a split.
+func Ties(e event.Entry) bool {
+	return record.KindOf(e.Kind) == record.KindMerge || record.KindOf(e.Kind) == record.KindSplit
+}
+
+// KeepAfterTies marks what soon followed a merge or a split. If that was a mistake, staff must sort those records.
+func KeepAfterTies(history []event.Entry, keep []bool) {
+	const soon = 1024 // records
+	until := 0
+	for i := range history {
+		if Ties(history[i]) {
+			until = i + soon
+		}
+		keep[i] = keep[i] || i < until
+	}
+}
+
+// Thinner abridges one chain by itself.
+func Thinner(entity event.Entity, lines int) event.Thinner {
+	return newAbridger(entity, Need{Weight: foldWeight, Lines: lines}, 0).thin
 }

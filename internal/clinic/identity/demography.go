@@ -1,4 +1,4 @@
-package clinic
+package identity
 
 import (
 	"regexp"
@@ -59,4 +59,16 @@ func YearsOf(written string) (years float64, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// NamesPerson reports whether a text has every word of a name, in any order, as Fold compares them.
+func NamesPerson(text, asked string) bool {
+	between := func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }
+	terms := strings.FieldsFunc(words.Fold(text), between)
+	for wanted := range strings.FieldsFuncSeq(words.Fold(asked), between) {
+		if !slices.Contains(terms, wanted) {
+			return false
+		}
+	}
+	return len(terms) > 0
 }

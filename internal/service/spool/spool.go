@@ -1,4 +1,5 @@
-package export
+// Package spool keeps part of a long answer on the disk while the answer is made.
+package spool
 
 import (
 	"crypto/aes"
@@ -12,15 +13,16 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A spool keeps part of an export on the disk, compressed. Its key is only in memory, so it leaves nothing readable behind.
-type spool struct {
+// A Spool is a compressed temporary file. Its key is only in memory, so it leaves nothing readable behind.
+type Spool struct {
 	*zstd.Encoder
 	file  *os.File
 	block cipher.Block
 	named bool // the system would not delete the file while it is open
 }
 
-func newSpool(dir string) (*spool, error) {
+// New makes an empty spool in a folder.
+func New(dir string) (*Spool, error) {
 	key := make([]byte, 32)
 	_, _ = rand.Read(key) // it never fails
 	block, err := aes.NewCipher(key)
@@ -29,22 +31,22 @@ func newSpool(dir string) (*spool, error) {
 	}
 	file, err := os.CreateTemp(dir, "export-*.tmp")
 	if err != nil {
-		return nil, fmt.Errorf("this format needs room on the server's disk: %w", err)
+		return nil, fmt.Errorf("this answer needs room on the server's disk: %w", err)
 	}
-	s := &spool{file: file, block: block, named: os.Remove(file.Name()) != nil}
+	s := &Spool{file: file, block: block, named: os.Remove(file.Name()) != nil}
 	s.Encoder, err = zstd.NewWriter(cipher.StreamWriter{S: s.keystream(), W: file},
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
 	if err != nil {
-		return nil, errors.Join(err, s.discard())
+		return nil, errors.Join(err, s.Discard())
 	}
 	return s, nil
 }
 
 // keystream needs no nonce, since a key serves one file.
-func (s *spool) keystream() cipher.Stream { return cipher.NewCTR(s.block, make([]byte, aes.BlockSize)) }
+func (s *Spool) keystream() cipher.Stream { return cipher.NewCTR(s.block, make([]byte, aes.BlockSize)) }
 
-// copyTo gives back all that was written. Nothing may be written afterwards.
-func (s *spool) copyTo(w io.Writer) error {
+// ReadBack calls read with all that was written. Nothing may be written afterwards.
+func (s *Spool) ReadBack(read func(io.Reader) error) error {
 	if err := s.Close(); err != nil {
 		return err
 	}
@@ -56,14 +58,22 @@ func (s *spool) copyTo(w io.Writer) error {
 		return err
 	}
 	defer text.Close()
-	_, err = text.WriteTo(w)
-	return err
+	return read(text)
 }
 
-func (s *spool) discard() error {
+// Discard deletes the spool.
+func (s *Spool) Discard() error {
 	err := s.file.Close()
 	if s.named {
 		return errors.Join(err, os.Remove(s.file.Name()))
 	}
 	return err
+}
+
+// CopyTo writes out all that was written. Nothing may be written afterwards.
+func (s *Spool) CopyTo(w io.Writer) error {
+	return s.ReadBack(func(r io.Reader) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
 }

@@ -1,4 +1,4 @@
-package clinic
+package identity
 
 import (
 	"cmp"
@@ -60,8 +60,8 @@ func (id *Identity) Update(r *record.Record) {
 	id.take(identityIn(r))
 }
 
-// particulars puts a registration in words.
-func particulars(r *record.Record) string {
+// Particulars puts a registration in words.
+func Particulars(r *record.Record) string {
 	id := identityIn(r)
 	return words.Joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, words.Labelled("age", id.Age), words.Labelled("born", id.Born),
 		words.Labelled("group", id.BloodGroup), words.Labelled("ward", r.Field("ward")), id.Complaint, fhirDeath(r),
@@ -74,8 +74,8 @@ type Naming struct {
 	Struck      []string // the names and aliases that were withdrawn, or moved to another patient
 }
 
-// namings gives the naming of each of the family's bands.
-func (f *family) namings() map[string]Naming {
+// Namings gives the naming of each of the family's bands.
+func (f *Family) Namings() map[string]Naming {
 	standing := map[string]*Identity{}
 	namings := map[string]Naming{}
 	withdraw := func(band string, id Identity) {
@@ -83,7 +83,7 @@ func (f *family) namings() map[string]Naming {
 		n.Struck = append(n.Struck, id.Name, id.Alias)
 		namings[band] = n
 	}
-	for _, p := range f.people {
+	for _, p := range f.People {
 		for _, r := range p.History {
 			if r.Kind != record.KindRegister {
 				continue

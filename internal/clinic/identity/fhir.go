@@ -1,4 +1,4 @@
-package clinic
+package identity
 
 import (
 	"cmp"
@@ -10,13 +10,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 )
-
-// This file reads what FHIR R4's resources say in their own way: names and deaths.
-
-// conceptText puts a CodeableConcept in words. One that has only a code is shown by that, which someone can look up.
-func conceptText(v gjson.Result) string {
-	return cmp.Or(record.Text(v), record.Text(v.Get("coding.0.display")), record.Text(v.Get("coding.0.code")))
-}
 
 // nameUses are the uses of a HumanName, the fittest to stand for a patient first. R4 gives their order no meaning.
 var nameUses = []string{"official", "usual", "", "nickname", "temp", "anonymous"}
