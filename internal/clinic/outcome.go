@@ -21,6 +21,8 @@ type Outcome struct {
 	InDoubt map[string][]drugs.Allergy
 	Units   map[string]*blood.Unit
 	Orders  []drugs.Order // struck ones too, as they were written
+	// MayHaveLapsed marks the open orders of a stay whose discharge is in dispute.
+	MayHaveLapsed map[event.ID]bool
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
 }
@@ -40,6 +42,7 @@ func (s Site) Outcome(entity event.Entity) (Outcome, error) {
 }
 
 func (o *Outcome) addFamily(s Site, f *family) {
+	o.MayHaveLapsed = map[event.ID]bool{}
 	o.CountsFor = map[event.ID]event.ID{}
 	outlines := map[person]Summary{}
 	for _, p := range f.people() {
@@ -51,6 +54,11 @@ func (o *Outcome) addFamily(s Site, f *family) {
 		}
 		list := p.drugList()
 		o.Orders = append(o.Orders, list.Orders()...)
+		if p.stays.MayHaveEnded() {
+			for _, order := range list.Orders() {
+				o.MayHaveLapsed[order.ID] = order.Open()
+			}
+		}
 		maps.Copy(o.CountsFor, list.Filed())
 	}
 	o.Patients = map[string]Summary{}

@@ -27,6 +27,9 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		h[i] = &records[i]
 	}
 	h.noteListing()
+	if len(h) > 0 {
+		h[0].First = true
+	}
 	h.Strike()
 	if wrong := s.WrongClocks(entity, h); len(wrong) > 0 {
 		for _, r := range h {

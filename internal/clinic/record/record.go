@@ -45,8 +45,9 @@ type Record struct {
 
 	Entry      *event.Entry   `json:"-"`
 	ahead      *event.Place   // where its chain lists it, if that is sooner than its entry says
-	Zone       *time.Location `json:"-"` // of the times in its line; nil is UTC
-	WrongClock bool           `json:"-"` // its author's clock was plainly wrong
+	Zone       *time.Location `json:"-"`          // of the times in its line; nil is UTC
+	WrongClock bool           `json:"-"`          // its author's clock was plainly wrong
+	First      bool           `json:"-" cbor:"-"` // of its chain
 	copied     bool           // its phone's other boots may have been on another device
 	unheard    []event.Term   // those that an undated outside write's server had not heard of
 	boot       int            // the BootOrder of one that is not stamped

@@ -70,7 +70,7 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 			inCare = append(record.Tail(inCare, record.LeastReach), r)
 		case r.Kind == record.KindDischarge:
 			inCare = slices.DeleteFunc(inCare, func(old *record.Record) bool { return c.IsAbout(r, old.Band()) })
-			if claim := cmp.Or(inCare.Last(), c.concurrentMove(landmarks, i), c.unseenArrival(landmarks[:i], r)); claim != nil {
+			if claim := cmp.Or(inCare.Last(), c.concurrentMove(landmarks, i), c.unseenArrival(landmarks[:i], r)); claim != nil && !c.cameBack(landmarks[i+1:], r, claim) {
 				c.disputes = append(c.disputes, dispute{r, claim})
 			} else {
 				discharges = append(discharges, r)
@@ -78,6 +78,20 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 		}
 	}
 	return arrivals, discharges
+}
+
+// cameBack reports whether the next landmark after a discharge admits the patient again, in the knowledge of it and of the
+// record that disputes it. That says that they did leave.
+func (c *Chart) cameBack(later record.History, discharge, claim *record.Record) bool {
+	for _, r := range record.Head(later, record.LeastReach) {
+		if r.Kind == record.KindDischarge || c.names.isNew(r) {
+			return r.Kind != record.KindDischarge && c.knew(r, discharge) && c.knew(r, claim) && c.after(r, claim) && c.after(r, discharge)
+		}
+		if c.knew(r, discharge) && c.after(r, discharge) {
+			return false // a move has overruled the discharge, and care has gone on in the same stay
+		}
+	}
+	return false
 }
 
 // arrives reports whether a record says that the patient has come. Any other registration only changes their details.
@@ -164,20 +178,22 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	// The discharge is dated before an arrival that was typed first. If no stay was open for it to end, it ends that arrival's.
 	own := slices.Index(record.Head(arrivals[ended:], record.LeastReach), named)
 	if earlier := following[ended].Last(); earlier == nil {
-		if ended > 0 || c.caredBefore(discharge, arrivals[0]) {
+		if ended > 0 || c.caredBefore(discharge, arrivals[0], nil) {
 			return ended
 		}
 	} else if own < 0 && discharge.At()-earlier.At() < arrivals[ended].At()-discharge.At() {
 		return ended // it may be the earlier discharge, typed again
+	} else if c.caredBefore(discharge, arrivals[ended], earlier) {
+		return ended
 	}
 	c.typedUp[discharge] = true
 	return ended + 1 + max(own, 0)
 }
 
-// caredBefore reports whether a chart began with care that a discharge can end, before anybody typed its first arrival.
-func (c *Chart) caredBefore(discharge, arrival *record.Record) bool {
+// caredBefore reports whether a discharge can end care that was typed before the next arrival, and given since any earlier discharge.
+func (c *Chart) caredBefore(discharge, arrival, earlier *record.Record) bool {
 	return slices.ContainsFunc(record.Head(c.history, record.Reach(len(c.history))), func(r *record.Record) bool {
-		return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) && !c.after(r, discharge)
+		return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) && !c.after(r, discharge) && (earlier == nil || c.after(r, earlier))
 	})
 }
 

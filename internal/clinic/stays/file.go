@@ -78,7 +78,9 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	}
 	// Whoever had not heard of the discharge could not have known that the patient might be back.
 	if end := periods[at].Discharge; end != nil && c.after(r, end) && !c.knew(r, end) {
-		return c.periodByTime(r, periods)
+		at, _ = c.periodByTime(r, periods)
+		back := periods[at].arrivals
+		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.after(r, back[0]) && !clockUnchecked(r)
 	}
 	return at, sure || !showsPresence(r)
 }

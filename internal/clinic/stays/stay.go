@@ -129,6 +129,10 @@ func (c *Chart) summarise(s *Stay) {
 			s.ID = r.ID
 		}
 	}
+	// A patient who comes back is often triaged some time before anyone says that they have arrived.
+	if first := s.firstEssential(); s != c.Stays[0] && first != nil && showsPresence(first) && c.names.isNew(s.Arrival) && c.names.filed[s.Arrival] == nil {
+		s.Arrival = first
+	}
 	s.Unconfirmed = len(s.Doubtful) > 0
 	s.Arrived = s.Arrival.At()
 	if s.Discharge != nil {

@@ -40,7 +40,12 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 		for _, r := range disputed.Of(record.KindMove, record.KindRegister) {
 			w.claim(PlaceOf(r))
 		}
+		// If a discharge is disputed, the patient may have left, and come back to the ward that has triaged them since.
+		if triage := c.Triages().Last(); triage != nil && slices.ContainsFunc(disputed.Of(record.KindDischarge), func(r *record.Record) bool { return c.after(triage, r) }) {
+			w.claim(Place{Ward: in.Site.WardOf(triage.ID)})
+		}
 	}
+	c.raiseOverruled(in)
 	if last := c.Last(); last.Discharge != nil { // a patient who may be back is where that care was given
 		for _, r := range last.unfiled {
 			w.claim(Place{Ward: cmp.Or(PlaceOf(r).Ward, in.Site.WardOf(r.ID))})
@@ -72,12 +77,15 @@ func (c *Chart) journey(site record.Site) journey {
 	return j
 }
 
-// firstRecord gives the record whose author's ward has the patient until another is named. It is one that every phone keeps.
-func (c *Chart) firstRecord() (first *record.Record) {
-	if len(c.Stays) > 0 {
-		first = c.Stays[0].firstEssential()
+// firstRecord gives the record whose author's ward has the patient until another is named. It is one that every reader
+// keeps, which after a split may not be the chart's very first.
+func (c *Chart) firstRecord() *record.Record {
+	for _, r := range c.history {
+		if r.First || slices.Contains([]string{record.KindRegister, record.KindMove, record.KindDischarge, record.KindMerge, record.KindSplit}, r.Kind) {
+			return r
+		}
 	}
-	return cmp.Or(first, c.history.Of(record.KindSplit).Last(), record.Head(c.history, 1).Last())
+	return nil
 }
 
 // isCurrent is false of care from between two stays that is yet to be sorted. It says nothing of a patient who has arrived since.
@@ -107,8 +115,7 @@ func (c *Chart) disputedPlaces(sharedBand bool) record.History {
 	disagree = disagree || inWards.Differ(func(r *record.Record) string { return WardKey(r.Field("ward")) })
 
 	for _, d := range record.Tail(c.disputes, record.LeastReach) {
-		settles := func(move *record.Record) bool { return c.WroteAfter(move, d.discharge) && c.WroteAfter(move, d.claim) }
-		if c.InLast(d.discharge) && !slices.ContainsFunc(record.Tail(moves, record.LeastReach), settles) {
+		if c.InLast(d.discharge) && c.overruling(d) == nil {
 			current = record.Weave(current, record.History{d.claim, d.discharge}.InHistoryOrder())
 			disagree = true
 		}
@@ -117,6 +124,41 @@ func (c *Chart) disputedPlaces(sharedBand bool) record.History {
 		return nil
 	}
 	return current
+}
+
+// overruling gives the first move whose author knew of a dispute, and so says where the patient is. It is nil if there is none.
+// A move from paper that is dated before the discharge says only where they were.
+func (c *Chart) overruling(d dispute) *record.Record {
+	for _, move := range record.Tail(c.Last().Landmarks.Of(record.KindMove), record.LeastReach) {
+		if c.isCurrent(move) && c.WroteAfter(move, d.discharge) && c.WroteAfter(move, d.claim) && c.after(move, d.discharge) {
+			return move
+		}
+	}
+	return nil
+}
+
+// raiseOverruled raises a discharge that was overruled so long afterwards that the patient may have left and come back.
+// The triage and the orders from before it would then be those of another stay.
+func (c *Chart) raiseOverruled(in *record.Inbox) {
+	if len(c.disputes) == 0 || c.Last().Discharge != nil {
+		return
+	}
+	d := c.disputes[len(c.disputes)-1]
+	move := c.overruling(d)
+	if move == nil || !c.InLast(d.discharge) {
+		return
+	}
+	timeToReturn := move.CareTime()-d.discharge.CareTime() > record.CloseCare.Milliseconds() || clockUnchecked(d.discharge)
+	carriedOver := func(r *record.Record) bool { return !c.WroteAfter(r, d.discharge) || !c.after(r, d.discharge) }
+	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder), carriedOver) {
+		const advice = "If this patient left and came back, triage them again and review their orders. If they never left, correct the discharge"
+		in.Raise(record.AlertStay, advice, record.History{d.discharge}, PlaceInWords)
+	}
+}
+
+// MayHaveEnded reports whether the latest stay is open, though it has a discharge that stands.
+func (c *Chart) MayHaveEnded() bool {
+	return c.Last().Discharge == nil && len(c.Last().Doubtful.Of(record.KindDischarge)) > 0
 }
 
 // standingRegistrations gives the present stay's registrations whose wards nothing has replaced. Once the patient has moved, only a move can.

@@ -26,6 +26,7 @@ type row struct {
 	Alerts []struct {
 		Kind         string
 		Acknowledged bool
+		Events       []event.ID
 	}
 	ToSort []struct{ Records []event.ID } `json:"to_sort"`
 	// OpenAlerts and Hazards take the place of Alerts on the app's board.

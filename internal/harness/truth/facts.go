@@ -14,6 +14,7 @@ type facts struct {
 	stays     []stayFacts
 	// The rest are of the last stay.
 	ward, bed, triage string
+	movedTo           string       // a ward that has cared for them since, though the move there is not yet typed
 	orders            []orderFacts // those that are open
 }
 
@@ -31,6 +32,14 @@ type orderFacts struct {
 func (f facts) outcome() string { return f.stays[len(f.stays)-1].outcome }
 
 func (f facts) inCare() bool { return f.outcome() == "" }
+
+// seenIn lets an answer be ahead of the paperwork: it may name the ward that the patient has really moved to.
+func (f facts) seenIn(ward string) facts {
+	if ward == f.movedTo && ward != "" {
+		f.ward, f.bed = ward, ""
+	}
+	return f
+}
 
 // factsOf gives the truth of each patient that some recorded acts concern. It gives nobody's while those mislead:
 // while a mistake is not corrected, a patient's wristbands are not merged, or a stay lacks its arrival, or its
@@ -80,12 +89,15 @@ func personFacts(acts []Act) (f facts, whole bool) {
 				return f, false
 			}
 			f.stays = append(f.stays, stayFacts{arrived: a.Done})
-			f.band, f.ward, f.bed, f.triage = a.Band, a.Ward, "", ""
+			f.band, f.ward, f.bed, f.triage, f.movedTo = a.Band, a.Ward, "", "", ""
 		}
 		if a.Stay != len(f.stays) {
 			return f, false
 		}
 		f.apply(a, acts)
+		if a.Ward != f.ward {
+			f.movedTo = a.Ward
+		}
 	}
 	f.bands = asSet(f.bands)
 	f.allergies = asSet(f.allergies)
@@ -95,7 +107,7 @@ func personFacts(acts []Act) (f facts, whole bool) {
 func (f *facts) apply(a Act, all []Act) {
 	switch a.Verb {
 	case Register, Move:
-		f.ward, f.bed = a.Ward, a.Bed
+		f.ward, f.bed, f.movedTo = a.Ward, a.Bed, ""
 	case Triage:
 		f.triage = a.What
 	case Allergy:

@@ -132,6 +132,9 @@ func (g *game) record(p *playing, a Act) (done bool) {
 	return true
 }
 
+// careVerbs are those whose forms ask about a discharged patient's stay.
+var careVerbs = []Verb{Triage, Move, Vitals, Order, Dose, Transfuse, Discharge}
+
 // fromScreen opens the chart, and completes a write as its form would. Staff record it whatever the form warns of.
 func (g *game) fromScreen(p *playing, a Act, w *write) (possible bool) {
 	c := g.open(a.By, a.Band)
@@ -142,9 +145,6 @@ func (g *game) fromScreen(p *playing, a Act, w *write) (possible bool) {
 		return slices.ContainsFunc(shown, func(target Act) bool { return target.N == a.Of })
 	case Merge:
 		kept := g.open(a.By, a.What)
-		w.Entity = patient(c.survivor())
-		w.Also[0] = patient(kept.survivor())
-		w.Body["into"] = kept.survivor()
 		return len(c.Timeline) > 0 && len(kept.Timeline) > 0 && c.survivor() != kept.survivor()
 	case Stop:
 		if order < 0 {
@@ -155,7 +155,7 @@ func (g *game) fromScreen(p *playing, a Act, w *write) (possible bool) {
 			w.Body["order"], w.Body["due"] = c.Orders[order].ID, c.Orders[order].Due
 		}
 	}
-	if c.Discharged != "" && c.Stay != "" && !g.NoStays { // the form asks which stay this is
+	if c.Discharged != "" && c.Discharged != "died" && slices.Contains(careVerbs, a.Verb) { // the form asks which stay this is
 		w.Body["stay"] = c.Stay
 		if !slices.ContainsFunc(shown, func(other Act) bool { return other.Verb == Discharge && other.Stay >= a.Stay }) {
 			w.Body["stay"] = "new"

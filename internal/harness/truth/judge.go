@@ -131,12 +131,13 @@ func (g *game) judgeInOutage(p *playing, boards map[string]board) {
 
 // presence weighs whether a ward's board has the patient. Their chart says what is in doubt.
 func (h hearing) presence(ward string, b board, charted row) {
+	h.truth = h.truth.seenIn(charted.Place.Ward)
 	want := 0
 	if h.truth.inCare() && h.truth.ward == ward {
 		want = 1
 	}
 	got := len(b[h.truth.band])
-	h.weigh("rows on the board", got == want, got < 2 && (charted.needsSorting() || charted.alerted("place")), got, want)
+	h.weigh("rows on the board", got == want, got < 2 && (charted.needsSorting() || charted.alerted("place", "planned")), got, want)
 }
 
 func (h hearing) board(ward string, b board, charted row) {
@@ -150,13 +151,14 @@ func (h hearing) board(ward string, b board, charted row) {
 		for _, due := range r.Due {
 			i := slices.IndexFunc(h.truth.orders, func(o orderFacts) bool { return o.What == due.Drug })
 			right := i >= 0 && h.isDue(due.At, h.truth.orders[i].due)
-			h.weigh("due on the board", right, due.At == 0 || i < 0 && r.alerted("place"), due.Drug+" at "+face(due.At), "otherwise")
+			h.weigh("due on the board", right, due.At == 0 || h.mayHaveLeft(r), due.Drug+" at "+face(due.At), "otherwise")
 		}
 	}
 }
 
 func (h hearing) row(r row) {
-	placeInDoubt := r.needsSorting() || r.alerted("place")
+	h.truth = h.truth.seenIn(r.Place.Ward)
+	placeInDoubt := r.needsSorting() || r.alerted("place", "planned")
 	h.same("outcome", r.Discharged, h.truth.outcome(), placeInDoubt)
 	h.allergies(r.allergies(), r.alerted("unsorted"))
 	if h.truth.inCare() {
@@ -169,6 +171,18 @@ func (h hearing) row(r row) {
 // staysInDoubt reports whether the row says that it may not have told a patient's stays apart.
 func (h hearing) staysInDoubt(r row) bool {
 	return r.needsSorting() || len(h.truth.stays) > 1 && r.alerted("place")
+}
+
+// mayHaveLeft reports whether the row keeps a stay open, and has an alert about a discharge that may have ended it.
+func (h hearing) mayHaveLeft(r row) bool {
+	for _, alert := range r.Alerts {
+		disputes := alert.Kind == "place" || alert.Kind == "stay" && len(alert.Events) == 1
+		named := func(a Act) bool { return a.Verb == Discharge && slices.Contains(alert.Events, h.story.ids[a.N]) }
+		if disputes && !alert.Acknowledged && slices.ContainsFunc(h.story.recorded, named) {
+			return true
+		}
+	}
+	return false
 }
 
 // allergies lets a chart that may have another patient's records show too many, and no chart too few.
@@ -192,7 +206,7 @@ func (h hearing) chart(c chart, all facts) {
 	for _, got := range c.Orders {
 		open := slices.ContainsFunc(h.truth.orders, func(o orderFacts) bool { return h.story.ids[o.N] == got.ID })
 		offered := h.view == appChart || !got.Stopped && got.DueAt != 0 // the API lists finished orders too
-		h.weigh("a finished order is offered", open || !offered, got.DosesUnknown || c.alerted("place"), got.Drug, "that it is finished")
+		h.weigh("a finished order is offered", open || !offered, got.DosesUnknown || h.mayHaveLeft(c.row), got.Drug, "that it is finished")
 	}
 }
 

@@ -65,10 +65,8 @@ func (v *Verdict) Add(other Verdict) {
 // Options change how stories are played.
 type Options struct {
 	// Log, if set, is told of each write and outage.
-	Log io.Writer
-	// NoStays has staff answer no question about stays, as with the forms of 0.6.0.
-	NoStays bool
-	fault   fault
+	Log   io.Writer
+	fault fault
 }
 
 // A fault is planted by tests. It changes what is written, or what one of the views answers.

@@ -26,7 +26,7 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 	case answer == "":
 		who, _ := a.site().Find(key) // reading the chart cache cannot fail
 		id, sure := stayFor(who, draft)
-		if draft.Kind == record.KindRegister && draft.Admits() && (!sure || id == who.Stay) {
+		if draft.Kind == record.KindRegister && draft.Admits() && (sure && id == who.Stay || !sure && !datedInEndedStay(who, draft)) {
 			w.Body = withStay(w.Body, stays.New)
 		} else if sure {
 			w.Body = withStay(w.Body, id.String())
@@ -56,6 +56,13 @@ func stayFor(who clinic.Summary, draft *record.Record) (id event.ID, sure bool) 
 		i--
 	}
 	return who.Stays[i].ID, true
+}
+
+// datedInEndedStay reports whether a draft is dated before the patient last left. Such a registration may be that stay's
+// paperwork, and its form does not ask, so it names no stay.
+func datedInEndedStay(who clinic.Summary, draft *record.Record) bool {
+	at, dated := draft.Moment("at")
+	return dated && slices.ContainsFunc(who.Stays, func(s stays.Summary) bool { return at < s.Left })
 }
 
 // arrivalFor makes the registration that begins the stay which a draft is the first care of.

@@ -67,7 +67,7 @@ function confirmForm(duplicate, stays) {
   const prepare = async (body) => {
     const now = await call("chart", { key: stays.key, lines: 0 });
     fill(staying, ...side("The chart that stays", now));
-    const into = now.merged_into ?? now.key;
+    const into = now.key;
     const differing = differences(duplicate, now);
     const warnings = [];
     if (!stays.complete && now.records > stays.records)
@@ -82,7 +82,8 @@ function confirmForm(duplicate, stays) {
     h("p", {}, "These will share one chart, and both wristbands will open it. To undo that, correct the merge."),
     text("reason", "How you know"),
   ];
-  return formScreen(patient(duplicate.merged_into ?? duplicate.key), {
+  // It joins the two wristbands that staff chose, so that undoing an earlier merge of either does not part them.
+  return formScreen(patient(duplicate.key), {
     title: "Merge",
     kind: "merge",
     fields,
