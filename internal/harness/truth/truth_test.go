@@ -2,27 +2,45 @@ package truth
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
 	"testing"
-
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestEveryAnswerIsRightOrVisiblyInDoubt(t *testing.T) {
 	const sites, storiesOnEach = 8, 40
-	var findings []Finding
+	var total Verdict
 	for site := range uint64(sites) {
-		findings = append(findings, Play(t, Sites(site*storiesOnSite, storiesOnEach)[0], Options{}).Findings...)
+		total.Add(Play(t, Sites(site*storiesOnSite, storiesOnEach)[0], Options{}))
 	}
-	knownbug.Expect(t, "N393", len(findings) == 0, "%v", findings)
+	for _, finding := range total.Findings {
+		t.Error(finding)
+	}
+	if total.Answers < 50*total.Stories || total.Doubted > total.Answers/20 {
+		t.Errorf("%d stories gave %d answers, of which %d were excused as doubtful", total.Stories, total.Answers, total.Doubted)
+	}
+}
+
+// Each file in testdata is a shrunk story that once got a wrong answer.
+func TestStoriesThatOnceFailed(t *testing.T) {
+	for _, name := range must(filepath.Glob("testdata/*.json")) {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			t.Parallel()
+			verdict := Play(t, []Story{decode[Story](must(os.ReadFile(name)))}, Options{})
+			if len(verdict.Findings) > 0 || verdict.Answers == 0 {
+				t.Errorf("of %d answers, these are wrong: %v", verdict.Answers, verdict.Findings)
+			}
+		})
+	}
 }
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	stories := Sites(200, 60)[0] // whose site has an outage
-	for _, f := range Play(t, stories, Options{}).Findings {
-		stories = slices.DeleteFunc(stories, func(s Story) bool { return s.Seed == f.Seed })
+	if findings := Play(t, stories, Options{}).Findings; len(findings) > 0 {
+		t.Fatalf("with no fault planted: %v", findings)
 	}
 	for _, c := range []struct{ name, view, pattern, replacement, caughtAs string }{
 		{"a discharge is ignored", "write", `"kind":"discharge"`, `"kind":"note"`, "API chart: outcome"},

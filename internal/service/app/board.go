@@ -139,7 +139,7 @@ func (b *board) shows(entity event.Entity) bool {
 
 // follows reports whether a chart is folded for the board. A summary is not, since it lacks what would settle its alerts.
 func (b *board) follows(entity event.Entity, files *chartcache.Cache) bool {
-	return b.shows(entity) || files.Card(entity).Depth == chartcache.Full
+	return slices.ContainsFunc(b.chainsOf(entity), b.shows) || files.Card(entity).Depth == chartcache.Full
 }
 
 func (l line) chains() []event.Entity {
@@ -177,6 +177,7 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 		family, _ := site.Family(entity.Key)
 		for _, s := range family {
 			b.tie(entity, s.Chains)
+			b.tie(patient(s.Key), s.Chains)
 			if followed {
 				b.putPatient(s, ward)
 			}

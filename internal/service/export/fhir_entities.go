@@ -30,6 +30,9 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 	n := &notes{Amendments: folded.Amendments, countsFor: folded.CountsFor, orders: make(map[event.ID]string, len(folded.Orders)), ends: map[event.ID]int64{}}
 	for _, o := range folded.Orders {
 		n.orders[o.ID] = orderStatus(o)
+		if folded.MayHaveLapsed[o.ID] {
+			n.orders[o.ID] = "unknown"
+		}
 		if o.EndsAt != 0 {
 			n.ends[o.ID] = max(o.EndsAt, o.StartsAt)
 		}
