@@ -25,6 +25,9 @@ const (
 	// A phone that nobody could reach is tried again after this long, doubling up to longestRetry.
 	firstRetry   = 5 * time.Second
 	longestRetry = 10 * time.Minute
+	// A try takes about 10 ms of airtime. Once so many phones have been reached, the rest are tried at a slower pace.
+	plentyReached = 32
+	slowTryEvery  = 3 * time.Second
 )
 
 // A List is the phones that could be hubs.
@@ -37,6 +40,7 @@ type List struct {
 	tendAt    time.Duration
 	changeAt  time.Duration
 	tries     int
+	tryAt     time.Duration
 }
 
 type listener struct {
@@ -46,6 +50,7 @@ type listener struct {
 	lastOnline time.Duration
 	tryAt      time.Duration
 	retry      time.Duration
+	timing     timing
 }
 
 // told is what a session was last sent.
@@ -102,19 +107,34 @@ func (l *List) Tend(now time.Duration, send func(*clients.Session, wire.Message)
 	online := slices.DeleteFunc(slices.Clone(l.listeners), func(one *listener) bool { return !one.online() })
 	for _, one := range online {
 		one.lastOnline = now
-		one.Self.Slow = isSlow(one.client, one.Self.Slow)
 	}
+	judgeSpeeds(online)
+	shortlist := l.shortlist(now)
 	if now >= l.changeAt {
-		l.choose(now)
+		l.publish(now, shortlist)
+	}
+	l.tell(online, send)
+	l.timeOne(now, shortlist, send)
+	l.tryOne(now, online, send)
+}
+
+// tell sends the list to each phone that lacks it, or that has been found slower or quicker than it was told.
+func (l *List) tell(online []*listener, send func(*clients.Session, wire.Message)) {
+	verdicts := map[*clients.Session]bool{}
+	for _, one := range online {
+		verdicts[one.session] = one.Self.Slow
 	}
 	for c := range l.clients.Online {
 		t := l.told.Of(c)
-		if slow := isSlow(c.Client, t.slow); *t != (told{l.version, slow}) {
+		slow, listens := verdicts[c]
+		if !listens {
+			slow = isSlow(c.Client, t.slow)
+		}
+		if *t != (told{l.version, slow}) {
 			*t = told{l.version, slow}
 			send(c, &wire.Hubs{Best: l.best, Slow: slow})
 		}
 	}
-	l.tryOne(now, online, send)
 }
 
 // isSlow goes by what an earlier server told the phone, until this one has measured its link.
@@ -125,23 +145,32 @@ func isSlow(h *clients.Client, earlier bool) bool {
 	return earlier
 }
 
-func (l *List) choose(now time.Duration) {
+// shortlist is the phones that belong on the list, the best first.
+func (l *List) shortlist(now time.Duration) (best []*listener) {
 	ranked := slices.DeleteFunc(slices.Clone(l.listeners), func(one *listener) bool {
 		return len(one.Self.Addresses) == 0 || now-one.lastOnline > listedFor || one.client.Member.Revoked
 	})
 	slices.SortStableFunc(ranked, func(a, b *listener) int { return a.Self.Compare(b.Self) })
-	var best []wire.Hub
 	ofWard := map[string]int{}
 	for _, one := range ranked {
 		if ward := one.client.Member.Ward; len(best) < bestOfSite || ofWard[ward] < bestOfWard && len(best) < wire.MaxNamed {
-			best = append(best, one.Self)
+			best = append(best, one)
 			ofWard[ward]++
 		}
 	}
-	if len(l.best) >= bestOfSite {
-		l.changeAt = now + time.Duration(len(l.clients.All))*changePerPhone
+	return best
+}
+
+// publish makes a shortlist the list that phones are told.
+func (l *List) publish(now time.Duration, shortlist []*listener) {
+	var best []wire.Hub
+	for _, one := range shortlist {
+		best = append(best, one.Self)
 	}
 	if !slices.EqualFunc(best, l.best, wire.Hub.Equal) {
+		if len(l.best) >= bestOfSite {
+			l.changeAt = now + time.Duration(len(l.clients.All))*changePerPhone
+		}
 		l.best = best
 		l.version++
 	}
@@ -150,8 +179,11 @@ func (l *List) choose(now time.Duration) {
 // tryOne picks a phone that has not been reached, and another to dial it.
 func (l *List) tryOne(now time.Duration, online []*listener, send func(*clients.Session, wire.Message)) {
 	i := slices.IndexFunc(online, func(one *listener) bool { return !one.Reached && now >= one.tryAt })
-	if i < 0 || len(online) < 2 {
+	if i < 0 || len(online) < 2 || now < l.tryAt {
 		return
+	}
+	if _, reached := l.Count(); reached >= plentyReached {
+		l.tryAt = now + slowTryEvery
 	}
 	target := online[i]
 	target.tryAt, target.retry = now+target.retry, min(2*target.retry, longestRetry)

@@ -39,7 +39,8 @@ type author struct {
 		ids  stretch.Range
 		head event.Hash
 	}
-	timeouts int // of live parcels, in a row
+	timeouts int           // of live parcels, in a row
+	lag      time.Duration // how long answers through hubs have lately taken
 
 	copied, announced stretch.Ranges
 	progressAt        time.Duration // by Mesh.running, when a write last became copied, or none was waiting

@@ -16,7 +16,20 @@ const (
 	stuckAfter = 3 * time.Second
 
 	// A destroyed phone refuses nothing, so the next hub is dialled too once a dial has taken this long.
-	dialPatience = 600 * time.Millisecond
+	dialPatience     = 600 * time.Millisecond
+	patiencePerPhone = 3 * time.Millisecond
+	// Once something has answered, the handshake gets longer, and more at a large site. There all phones dial at once, and
+	// if each gave up and dialled again, the channel would carry nothing but handshakes.
+	greetingPatience = time.Second
+	greetingPerPhone = 30 * time.Millisecond
+	// For the same reason, the dials that no write is waiting for let that rush pass, and are then spread out.
+	rushPerPhone   = 50 * time.Millisecond
+	spreadPerPhone = 150 * time.Millisecond
+	// A hub that leaves a question unanswered for this much longer than is usual may be gone, so another is dialled.
+	doubtAfter = 2 * time.Second
+	// A phone that has no hub goes first to those of which it has had word within this time.
+	freshFor = 5 * time.Second
+
 	chooseEvery  = 200 * time.Millisecond
 	shortestRest = 500 * time.Millisecond
 	longestRest  = 30 * time.Second
@@ -64,6 +77,7 @@ func (m *Mesh) chooseHubs() {
 	m.joinOwnHub()
 	k := &m.known
 	if !m.needsHubs() {
+		k.shortSince = m.now
 		if m.now >= m.lingerTo {
 			m.leaveHubs(nil)
 		}
@@ -78,17 +92,50 @@ func (m *Mesh) chooseHubs() {
 		wanted = mostHubs
 	}
 	chosen := m.bestHubs(wanted)
-	for _, c := range chosen {
-		if c.link == nil {
-			c.link = m.dial(c.Hub)
-			c.link.target = c
-		}
-	}
-	if !slices.ContainsFunc(chosen, func(c *candidate) bool { return !c.answered() }) {
+	underWay := slices.ContainsFunc(chosen, func(c *candidate) bool { return c.link != nil && !c.answered() })
+	switch next := slices.IndexFunc(chosen, func(c *candidate) bool { return c.link == nil }); {
+	case underWay: // one handshake at a time
+	case next < 0:
 		m.leaveHubs(chosen)
+		k.shortSince = m.now
+	case m.dialsAtOnce() || m.now-k.shortSince >= m.perPhone(rushPerPhone)+m.spread(m.perPhone(spreadPerPhone)):
+		c := chosen[next]
+		c.link = m.dial(c.Hub)
+		c.link.target = c
 	}
 	k.changed, k.chosenAt = false, m.now
 }
+
+// Answered notes that something has answered a Dial, and that the host is setting up the link.
+func (m *Mesh) Answered(number Link) {
+	if l := m.find(number); l != nil {
+		l.connected = true
+	}
+}
+
+// dialsAtOnce reports whether writes are waiting for this phone to find a hub. They may be its own, or else it is on the
+// server's list, and so likely to be wanted as a holder.
+func (m *Mesh) dialsAtOnce() bool {
+	outbox, _ := m.cfg.Phone.Outbox()
+	listed := slices.ContainsFunc(m.known.stored.Listed, func(hub wire.Hub) bool { return hub.Phone == m.self.Phone })
+	waiting := m.author.copied.Len() < outbox.Len()
+	return waiting && m.author.stuck || (waiting || listed) && !m.hasHub()
+}
+
+// hasHub reports whether some other phone is this one's hub, and seems to be there still.
+func (m *Mesh) hasHub() bool {
+	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool { return c.answered() && m.promising(c) })
+}
+
+// greeting reports whether a hub has answered a dial, and may yet name its crew.
+func (m *Mesh) greeting() bool {
+	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool {
+		return c.link != nil && c.link.connected && !c.answered() && m.promising(c)
+	})
+}
+
+// perPhone is a time that grows with the site.
+func (m *Mesh) perPhone(each time.Duration) time.Duration { return time.Duration(m.site.phones) * each }
 
 // answered reports whether the candidate is linked, and has named its crew.
 func (c *candidate) answered() bool {
@@ -97,8 +144,15 @@ func (c *candidate) answered() bool {
 
 // bestHubs takes them from different wards while it can, so that one blast does not take them all.
 func (m *Mesh) bestHubs(wanted int) (chosen []*candidate) {
+	hasHub := m.hasHub()
+	doubt := func(c *candidate) int { // until the phone has one hub, any that is there is better than the best that is not
+		if hasHub || m.now < c.freshUntil && c.failures == 0 || c.link != nil && c.link.connected {
+			return 0
+		}
+		return 1 + c.failures
+	}
 	slices.SortStableFunc(m.known.candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(max(a.demotedUntil, m.now), max(b.demotedUntil, m.now)), a.Compare(b.Hub))
+		return cmp.Or(cmp.Compare(max(a.demotedUntil, m.now), max(b.demotedUntil, m.now)), doubt(a)-doubt(b), a.Compare(b.Hub))
 	})
 	for _, anyWard := range []bool{false, true} {
 		for _, c := range m.known.candidates {
@@ -117,8 +171,16 @@ func (m *Mesh) bestHubs(wanted int) (chosen []*candidate) {
 }
 
 func (m *Mesh) promising(c *candidate) bool {
-	if c.link != nil {
-		return c.link.theirs != nil || m.running-c.link.began < dialPatience
+	if c.answered() {
+		r := c.link.route
+		return !r.asking || m.running-r.askedAt < doubtAfter+m.author.lag
+	}
+	if l := c.link; l != nil {
+		patience := dialPatience + m.perPhone(patiencePerPhone)
+		if l.connected {
+			patience = greetingPatience + m.perPhone(greetingPerPhone)
+		}
+		return l.theirs != nil || m.running-l.began < patience
 	}
 	member, _ := m.member(c.Phone) // one that is not listed may have been enrolled since this phone saw a server
 	return m.now >= c.restUntil && !member.Revoked

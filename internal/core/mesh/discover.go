@@ -45,7 +45,7 @@ func (m *Mesh) considerDiscovery() {
 	}
 	linked, better := m.countHubs()
 	switch {
-	case better > 0 && !m.author.stuck:
+	case better > 0 && !m.author.stuck, linked == 0 && m.greeting():
 		d.searching = false
 	case !d.searching:
 		wait := discoverAfter + m.spread(time.Duration(m.cfg.Roster.Size())*discoverPerPhone)

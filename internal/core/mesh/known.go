@@ -21,6 +21,7 @@ type knownHubs struct {
 	candidates []*candidate
 	changed    bool          // since the hubs were last chosen
 	chosenAt   time.Duration // when that was
+	shortSince time.Duration // when the phone last had all the hubs that it wanted
 }
 
 // storedHubs is those that are remembered across a restart.
@@ -36,7 +37,8 @@ type storedHubs struct {
 type candidate struct {
 	wire.Hub
 	link         *link
-	failures     int // in a row
+	failures     int           // in a row
+	freshUntil   time.Duration // it was on the network a short while before this
 	restUntil    time.Duration
 	demotedUntil time.Duration // it took offers and no copies came of them, so any other hub is better
 }
@@ -44,7 +46,7 @@ type candidate struct {
 func (m *Mesh) loadHubs() {
 	_ = pack.Load(m.cfg.Store, hubsKey, &m.known.stored) // without the record, hubs are discovered
 	m.self.Slow = m.known.stored.Slow
-	m.Discovered(slices.Concat(m.known.stored.Listed, m.known.stored.Used))
+	m.addCandidates(slices.Concat(m.known.stored.Listed, m.known.stored.Used))
 }
 
 // Listed takes a server's list of the best hubs.
@@ -52,11 +54,15 @@ func (m *Mesh) Listed(list *wire.Hubs) {
 	stored := &m.known.stored
 	best := list.Best[:min(len(list.Best), wire.MaxNamed)]
 	if stored.Slow != list.Slow || !slices.EqualFunc(stored.Listed, best, wire.Hub.Equal) {
+		// A phone that has left the list may have been found slow, and must not keep its old rank.
+		m.known.candidates = slices.DeleteFunc(m.known.candidates, func(c *candidate) bool {
+			return c.link == nil && slices.ContainsFunc(stored.Listed, c.is) && !slices.ContainsFunc(best, c.is)
+		})
 		stored.Listed, stored.Slow = best, list.Slow
 		m.cfg.Store.Put(hubsKey, pack.Record(stored))
 	}
 	m.self.Slow = list.Slow
-	m.Discovered(best)
+	m.addCandidates(best)
 	for _, hub := range best {
 		m.rerank(hub)
 	}
@@ -84,8 +90,17 @@ func (m *Mesh) noteUsed(hub wire.Hub) {
 	}
 }
 
-// Discovered takes word of some hubs. It may come from anyone, since a hub proves itself once it is dialled.
+// Discovered takes word of hubs that are on the network now. It may come from anyone, since a hub proves itself once it is dialled.
 func (m *Mesh) Discovered(hubs []wire.Hub) {
+	m.addCandidates(hubs)
+	for _, c := range m.known.candidates {
+		if slices.ContainsFunc(hubs, c.is) {
+			c.freshUntil = m.now + freshFor
+		}
+	}
+}
+
+func (m *Mesh) addCandidates(hubs []wire.Hub) {
 	k := &m.known
 	for _, hub := range hubs {
 		known := slices.ContainsFunc(k.candidates, func(c *candidate) bool { return c.is(hub) })

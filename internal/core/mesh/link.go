@@ -40,10 +40,11 @@ var (
 
 // A link is one connection to another phone.
 type link struct {
-	number  Link
-	dialled bool          // this phone is the member, and the peer is the hub
-	began   time.Duration // by Mesh.running
-	twin    *link         // the other end, if the link is from this phone to its own hub
+	number    Link
+	dialled   bool          // this phone is the member, and the peer is the hub
+	connected bool          // something has answered the dial
+	began     time.Duration // by Mesh.running
+	twin      *link         // the other end, if the link is from this phone to its own hub
 
 	binding      []byte
 	mine, theirs *wire.PeerHello
@@ -146,7 +147,7 @@ func (l *link) allow(now time.Duration, bytes int) bool {
 }
 
 func (m *Mesh) greet(l *link, binding []byte) {
-	l.binding = binding
+	l.binding, l.connected = binding, true
 	l.mine = &wire.PeerHello{Version: wire.Version}
 	if _, err := io.ReadFull(m.cfg.Random, l.mine.Nonce[:]); err != nil {
 		m.close(l)

@@ -83,6 +83,9 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 		return errMalformed
 	}
 	r := l.route
+	if r.asking && l.twin == nil {
+		m.author.noteLag(2 * (m.running - r.askedAt)) // an offer goes twice as far, to the holders
+	}
 	m.known.changed = m.known.changed || !r.answered
 	r.crew, r.answered, r.asking = crew.Holders, true, false
 	if l.target != nil {

@@ -205,6 +205,7 @@ func (m *Mesh) Busy() bool {
 type siteFacts struct {
 	vector roster.Vector
 	wards  int
+	phones int // those that are still in use
 }
 
 // followRoster shuts out peers that have been revoked, and counts the wards again.
@@ -222,12 +223,15 @@ func (m *Mesh) followRoster() {
 
 func (m *Mesh) readRoster() {
 	wards := map[string]bool{}
+	phones := 0
 	for _, member := range m.cfg.Roster.Members() {
-		if member.Ward != "" && !member.Revoked && !member.WrittenOff && !member.Retiring {
+		if !member.Revoked && !member.WrittenOff && !member.Retiring {
 			wards[member.Ward] = true
+			phones++
 		}
 	}
-	m.site = siteFacts{vector: m.cfg.Roster.Vector(), wards: len(wards)}
+	delete(wards, "")
+	m.site = siteFacts{vector: m.cfg.Roster.Vector(), wards: len(wards), phones: phones}
 }
 
 // member finds an enrolment, and reports whether it is one that may be dealt with.

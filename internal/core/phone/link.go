@@ -54,6 +54,7 @@ type link struct {
 	fromPeers   roster.Vector      // the records that other phones have brought, and that the server may lack
 	carriedTold int                // the version of the carried writes that the server was last told of, or zero
 	listening   wire.Listening     // as it was last sent
+	timingBegan time.Duration      // when the first of a pair of wire.Timing came
 	syncing     bool
 	asking      asking
 	echo        echo
@@ -240,6 +241,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		return p.onDropCarried(m)
 	case *wire.Hubs:
 		p.mesh.Listed(m)
+	case *wire.Timing:
+		p.onTiming(now, m)
 	case *wire.TryHub:
 		p.mesh.Try(m.Hub)
 	case *wire.Read:

@@ -12,11 +12,15 @@ import (
 func (*Listening) kind() byte { return 150 }
 func (*Hubs) kind() byte      { return 151 }
 func (*TryHub) kind() byte    { return 152 }
+func (*Timing) kind() byte    { return 157 }
+func (*Timed) kind() byte     { return 158 }
 
 func init() {
 	register[Listening]()
 	register[Hubs]()
 	register[TryHub]()
+	register[Timing]()
+	register[Timed]()
 }
 
 // Limits on where a phone may say that it listens.
@@ -44,14 +48,14 @@ func (h Hub) Equal(other Hub) bool {
 	return h.Compare(other) == 0 && slices.Equal(h.Addresses, other.Addresses)
 }
 
-// Compare ranks phones, the best first: those that listen, then the powered, then the fast, and then by id. Every phone
+// Compare ranks phones, the best first: those that listen, then the fast, then the powered, and then by id. Every phone
 // ranks them alike, so phones that can reach each other choose the same hubs with no election.
 func (h Hub) Compare(other Hub) int {
 	return cmp.Or(cmp.Compare(h.faults(), other.faults()), cmp.Compare(h.Phone, other.Phone))
 }
 
 func (h Hub) faults() (weight int) {
-	for _, fault := range []bool{len(h.Addresses) == 0, !h.Powered, h.Slow} {
+	for _, fault := range []bool{len(h.Addresses) == 0, h.Slow, !h.Powered} {
 		weight *= 2
 		if fault {
 			weight++
@@ -78,4 +82,16 @@ type Hubs struct {
 type TryHub struct {
 	_   struct{} `cbor:",toarray"`
 	Hub Hub
+}
+
+// Timing measures a phone's radio. A server sends two together, the first empty and the second long.
+type Timing struct {
+	_       struct{} `cbor:",toarray"`
+	Padding []byte
+}
+
+// Timed answers a pair of Timings with the time between their arrivals.
+type Timed struct {
+	_      struct{} `cbor:",toarray"`
+	Micros uint32
 }

@@ -52,6 +52,15 @@ func liveFrom(s *scenario.Scenario) float64 {
 	return min(first-leadS, firstFault(s)-s.LeadInS) - s.Sync.PeriodS
 }
 
+// hubTimingS is the real time that the first server gets to tell slow phones from fast ones, for its list of hubs.
+func hubTimingS(s *scenario.Scenario) float64 {
+	const eachS, mostS = 0.25, 8
+	if !slices.ContainsFunc(s.Channels, func(c scenario.Channel) bool { return len(c.SlowPhones) > 0 || c.MbitS != s.Channels[0].MbitS }) {
+		return 0
+	}
+	return min(eachS*float64(s.Phones.Count), mostS)
+}
+
 // fitsHistory reports whether a step can be carried out while time is fast-forwarded.
 func fitsHistory(step scenario.Step) bool {
 	return step.Do == scenario.ServerBackup || step.Do == scenario.PhoneBackup || step.IsTurnover()

@@ -57,6 +57,10 @@ func (d *director) run(ctx context.Context, from float64, feed stage.Feed) error
 	if err := d.hop(ctx, from); err != nil {
 		return err
 	}
+	if err := d.StartListening(); err != nil {
+		return err
+	}
+	d.realUntil = from + hubTimingS(d.Scenario)
 	for {
 		if err := d.fire(ctx); err != nil {
 			return err

@@ -29,6 +29,8 @@ const (
 type Dialer struct {
 	// Connect, if set, opens the connection that TLS runs over.
 	Connect func(ctx context.Context, network, address string) (net.Conn, error)
+	// Once has it connect only once for each dial, and not knock. That suits a phone that has other hubs to try.
+	Once bool
 }
 
 // Dial opens a link to the server at url, which has the form https://HOST:PORT.
@@ -64,6 +66,7 @@ func (d Dialer) DialTLS(ctx context.Context, network, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
+	transport.Answered(ctx)
 	secure := tls.Client(&corkable{Conn: raw}, &tls.Config{
 		InsecureSkipVerify:          true, // a certificate's dates would let a wrong clock lock phones out
 		ServerName:                  kit.PhoneName,
@@ -81,6 +84,9 @@ func (d Dialer) DialTLS(ctx context.Context, network, address string) (net.Conn,
 
 // knock connects, starting another attempt every knockEvery until one is answered, with a yes or a no.
 func (d Dialer) knock(ctx context.Context, network, address string) (net.Conn, error) {
+	if d.Once {
+		return d.connect(ctx, network, address)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer)
@@ -96,20 +102,23 @@ func (d Dialer) knock(ctx context.Context, network, address string) (net.Conn, e
 	}
 }
 
+func (d Dialer) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	if d.Connect != nil {
+		return d.Connect(ctx, network, address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
 type answer struct {
 	conn net.Conn
 	err  error
 }
 
 func (d Dialer) knockOnce(ctx context.Context, network, address string, answers chan<- answer) {
-	connect := d.Connect
-	if connect == nil {
-		connect = new(net.Dialer).DialContext
-	}
 	attempt, cancel := context.WithTimeout(ctx, knockTimeout)
 	defer cancel()
 	began := time.Now()
-	conn, err := connect(attempt, network, address)
+	conn, err := d.connect(attempt, network, address)
 	if err != nil && time.Since(began) >= knockTimeout {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"strings"
 	"sync/atomic"
@@ -22,6 +23,9 @@ import (
 
 // mostFound bounds the answers that are taken from one search.
 const mostFound = 256
+
+// noKeepAlive turns off TCP's probes of idle links. They take airtime, and the engine notices a silent peer by itself.
+const noKeepAlive = -1
 
 // Network is one phone's place among the others. Set its fields before use, and do not copy it afterwards.
 type Network struct {
@@ -41,7 +45,7 @@ func (n *Network) Dial(ctx context.Context, url string) (transport.Link, error) 
 	if !n.mayDial(url) {
 		return nil, fmt.Errorf("%s is not on this phone's network", url)
 	}
-	return link.Dialer{}.Dial(ctx, url)
+	return link.Dialer{Connect: (&net.Dialer{KeepAlive: noKeepAlive}).DialContext, Once: true}.Dial(ctx, url)
 }
 
 // mayDial checks an address that came from another device. It must be a plain IP address, and a loopback one for a

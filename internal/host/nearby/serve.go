@@ -47,7 +47,7 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 	if !beyondLoopback {
 		ip = net.IPv4(127, 0, 0, 1)
 	}
-	listener, err := n.openPort(ip)
+	listener, err := n.openPort(ctx, ip)
 	if err != nil {
 		return err
 	}
@@ -78,11 +78,12 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 }
 
 // openPort listens on the port that other phones remember, or on any other if that one is taken.
-func (n *Network) openPort(ip net.IP) (net.Listener, error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip, Port: n.Port})
+func (n *Network) openPort(ctx context.Context, ip net.IP) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: noKeepAlive}
+	listener, err := config.Listen(ctx, "tcp", (&net.TCPAddr{IP: ip, Port: n.Port}).String())
 	if err != nil && n.Port != 0 {
 		n.Log.Warn("this phone's port is not free, so it takes another", "port", n.Port, "error", err)
-		listener, err = net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
+		listener, err = config.Listen(ctx, "tcp", (&net.TCPAddr{IP: ip}).String())
 	}
 	if err != nil {
 		return nil, err

@@ -118,7 +118,8 @@ func (p *peer) close() {
 func (h *Host) callPeer(ctx context.Context, dial mesh.Dial, dialled *peer) {
 	defer dialled.cancel()
 	defer h.forgetPeer(dial.Link)
-	link := h.dialFirst(ctx, dial.Addresses)
+	answered := func() { h.doMesh(func(m *mesh.Mesh, _ clock.Now) { m.Answered(dial.Link) }) }
+	link := h.dialFirst(transport.OnAnswer(ctx, answered), dial.Addresses)
 	if link == nil {
 		return
 	}

@@ -74,6 +74,7 @@ type Handset struct {
 	awake  bool
 	peak   int64
 
+	listens       bool
 	stopListening func() error // nil for a phone that does not listen
 }
 

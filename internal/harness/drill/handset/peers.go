@@ -19,9 +19,17 @@ type Peers struct {
 	Powered bool
 }
 
+// StartListening has a native phone answer others, now and after every later boot.
+func (h *Handset) StartListening() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.listens = h.cfg.Peers.Listen != nil
+	return h.listen()
+}
+
 // listen has a native phone answer others until it is turned off.
 func (h *Handset) listen() (err error) {
-	if h.cfg.Peers.Listen == nil {
+	if !h.listens || h.host == nil {
 		return nil
 	}
 	listener := h.cfg.Peers.Listen()

@@ -20,7 +20,7 @@ const (
 
 // peerConfig joins a phone to the others over the radio. A browser can only dial: it can neither listen nor search.
 func (p *Phone) peerConfig() handset.Peers {
-	peers := handset.Peers{Dial: link.Dialer{Connect: p.station.DialStation}.Dial}
+	peers := handset.Peers{Dial: link.Dialer{Connect: p.station.DialStation, Once: true}.Dial}
 	if phones := p.stage.Scenario.Phones; phones.Native.Has(p.N) {
 		peers.Listen = func() net.Listener { return p.station.Listen(net.JoinHostPort(p.station.IP(), "7444")) }
 		peers.Find = p.findPeers
@@ -28,6 +28,10 @@ func (p *Phone) peerConfig() handset.Peers {
 	}
 	return peers
 }
+
+// StartListening has the native phones listen from now on. A server times their radios once it hears of that, so
+// time should then be real for a while: in a hop, every radio is instant.
+func (s *Stage) StartListening() error { return each(s.Phones, (*Phone).StartListening) }
 
 // findPeers stands in for mDNS. The query crosses the air to the access point and back. Then every phone that
 // announces itself sends an answer of its own, and those that arrive in time are found.
