@@ -66,6 +66,9 @@ func (m *Mesh) reachedHub(l *link) {
 }
 
 func (m *Mesh) lostHub(c *candidate) {
+	if l := c.link; l.connected && !c.answered() && m.running-l.began > m.greetingPatience() {
+		c.demotedUntil = m.now + demotedFor // it is there, but has more members than its radio can serve
+	}
 	c.link = nil
 	c.restUntil = m.now + min(shortestRest<<min(c.failures, 8), longestRest)
 	c.failures++
@@ -117,9 +120,8 @@ func (m *Mesh) Answered(number Link) {
 // server's list, and so likely to be wanted as a holder.
 func (m *Mesh) dialsAtOnce() bool {
 	outbox, _ := m.cfg.Phone.Outbox()
-	listed := slices.ContainsFunc(m.known.stored.Listed, func(hub wire.Hub) bool { return hub.Phone == m.self.Phone })
 	waiting := m.author.copied.Len() < outbox.Len()
-	return waiting && m.author.stuck || (waiting || listed) && !m.hasHub()
+	return waiting && m.author.stuck || (waiting || m.isListed()) && !m.hasHub()
 }
 
 // hasHub reports whether some other phone is this one's hub, and seems to be there still.
@@ -132,6 +134,10 @@ func (m *Mesh) greeting() bool {
 	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool {
 		return c.link != nil && c.link.connected && !c.answered() && m.promising(c)
 	})
+}
+
+func (m *Mesh) greetingPatience() time.Duration {
+	return greetingPatience + m.perPhone(greetingPerPhone)
 }
 
 // perPhone is a time that grows with the site.
@@ -178,9 +184,9 @@ func (m *Mesh) promising(c *candidate) bool {
 	if l := c.link; l != nil {
 		patience := dialPatience + m.perPhone(patiencePerPhone)
 		if l.connected {
-			patience = greetingPatience + m.perPhone(greetingPerPhone)
+			patience = m.greetingPatience()
 		}
-		return l.theirs != nil || m.running-l.began < patience
+		return m.running-l.began < patience
 	}
 	member, _ := m.member(c.Phone) // one that is not listed may have been enrolled since this phone saw a server
 	return m.now >= c.restUntil && !member.Revoked

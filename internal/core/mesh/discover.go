@@ -1,6 +1,9 @@
 package mesh
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Remembered hubs get this long to answer before the network is asked, and longer at a large site. There a few phones'
@@ -14,19 +17,29 @@ const (
 // discovery paces the search for hubs on the local network.
 type discovery struct {
 	searching bool
+	asked     bool // this search has gone to the network
 	due, gap  time.Duration
 }
 
 // Advertises reports whether the phone should answer a search for hubs. One that is linked to better hubs leaves it to them.
+// If all 180 phones of a site answered, five searches would take a second of airtime. So one that the server's list leaves
+// out answers only once it has had to search too.
 func (m *Mesh) Advertises() bool {
 	_, better := m.countHubs()
-	return m.working() && len(m.self.Addresses) > 0 && better < usualHubs
+	wanted := m.isListed() || len(m.known.stored.Listed) == 0 || m.discovery.searching && m.discovery.asked
+	return m.working() && len(m.self.Addresses) > 0 && better < usualHubs && wanted
+}
+
+// hopeful reports whether the hubs that the phone knows of may yet do: one has answered, or none has failed to.
+func (m *Mesh) hopeful() bool {
+	failed := func(c *candidate) bool { return c.failures > 0 || !m.promising(c) }
+	return m.greeting() || len(m.known.candidates) > 0 && !slices.ContainsFunc(m.known.candidates, failed)
 }
 
 // countHubs counts the other phones that are this one's hubs, and those of them that rank above it.
 func (m *Mesh) countHubs() (linked, better int) {
 	for _, c := range m.known.candidates {
-		if c.answered() {
+		if c.answered() && m.promising(c) {
 			linked++
 			if c.Compare(m.self) < 0 {
 				better++
@@ -45,13 +58,13 @@ func (m *Mesh) considerDiscovery() {
 	}
 	linked, better := m.countHubs()
 	switch {
-	case better > 0 && !m.author.stuck, linked == 0 && m.greeting():
+	case better > 0 && !m.author.stuck, linked == 0 && m.hopeful():
 		d.searching = false
 	case !d.searching:
 		wait := discoverAfter + m.spread(time.Duration(m.cfg.Roster.Size())*discoverPerPhone)
 		*d = discovery{searching: true, due: m.now + wait, gap: wait}
 	case m.now >= d.due:
-		m.out.Discover = true
+		m.out.Discover, d.asked = true, true
 		d.gap = min(2*d.gap, discoverEvery)
 		if linked >= usualHubs {
 			d.gap = discoverEvery

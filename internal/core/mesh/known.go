@@ -68,6 +68,11 @@ func (m *Mesh) Listed(list *wire.Hubs) {
 	}
 }
 
+// isListed reports whether the last server named this phone among the best hubs.
+func (m *Mesh) isListed() bool {
+	return slices.ContainsFunc(m.known.stored.Listed, func(hub wire.Hub) bool { return hub.Phone == m.self.Phone })
+}
+
 // rerank takes a server's word, or a phone's own, on how good a hub that phone is.
 func (m *Mesh) rerank(hub wire.Hub) {
 	for _, c := range m.known.candidates {
