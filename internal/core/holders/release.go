@@ -17,7 +17,8 @@ type Release struct {
 }
 
 // Releases lists those that are due. The function gives the positions, among some, that still need the phones which have them.
-func (b *Books) Releases(unsafe func(event.Spans) event.Spans) (due []Release) {
+// If reviewKeepsLeavers says so, not even a retiring holder is released from what is stored for review.
+func (b *Books) Releases(unsafe func(event.Spans) event.Spans, reviewKeepsLeavers func() bool) (due []Release) {
 	if len(b.holders)+len(b.placed.lots) == 0 || b.now()-b.releasedAt < releaseEvery {
 		return nil
 	}
@@ -26,14 +27,16 @@ func (b *Books) Releases(unsafe func(event.Spans) event.Spans) (due []Release) {
 	for _, h := range b.holders {
 		carried = append(carried, h.list.IDs...)
 	}
-	b.placed.prune(b.history, stretch.RangesOf(carried...))
+	all := stretch.RangesOf(carried...)
+	b.placed.prune(b.history, all)
+	b.placed.find(b.history, all)
 	positions := b.placed.positions()
 	safe := b.placed.among(positions.Minus(unsafe(positions)))
 	for _, h := range b.holders {
 		if c := h.session; c.Closed || !c.Fenced && !h.client.Member.Revoked {
 			continue
 		}
-		if ids := b.releasable(h, safe); len(ids.Minus(h.released)) > 0 {
+		if ids := b.releasable(h, safe, h.client.Member.Retiring && !reviewKeepsLeavers()); len(ids.Minus(h.released)) > 0 {
 			h.released = ids
 			due = append(due, Release{To: h.session, IDs: ids})
 		}
@@ -43,8 +46,8 @@ func (b *Books) Releases(unsafe func(event.Spans) event.Spans) (due []Release) {
 
 // releasable leaves with a holder the writes that wait for review, such as the second of two rivals. Only this server has
 // those, and its replacement will want them again.
-func (b *Books) releasable(h *holder, safe stretch.Ranges) stretch.Ranges {
-	if h.client.Member.Retiring {
+func (b *Books) releasable(h *holder, safe stretch.Ranges, leaving bool) stretch.Ranges {
+	if leaving {
 		return h.list.IDs.Intersect(safe.Union(b.forReview.Minus(b.placed.ids))).Minus(h.list.Rivals.Minus(h.rivalsSeen))
 	}
 	return h.list.IDs.Intersect(safe).Minus(h.list.Rivals)

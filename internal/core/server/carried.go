@@ -29,11 +29,22 @@ func (s *Server) tendHolders() {
 	if s.wasWorking {
 		return
 	}
-	unsafe := func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.roster.Archived())) }
-	for _, release := range s.writes.holders.Releases(unsafe) {
+	// No archive has what waits for review, and a phone erases nothing at a mission's close that the archive lacks.
+	reviewKeepsLeavers := func() bool { return s.roster.Closed() && len(s.rebuild.review.Waiting()) > 0 }
+	for _, release := range s.writes.holders.Releases(s.awaitForHolders, reviewKeepsLeavers) {
 		s.send(release.To, &wire.DropCarried{IDs: release.IDs})
 	}
 	s.members.hubs.Tend(s.now.Mono, s.send)
+}
+
+// awaitForHolders returns those of some positions that are not yet safe, and has them copied until they are. Their authors,
+// who would otherwise be waiting for that, may be gone.
+func (s *Server) awaitForHolders(set event.Spans) (unsafe event.Spans) {
+	unsafe = s.Unsafe(set.Minus(s.roster.Archived()))
+	if unawaited := unsafe.Minus(s.writes.replicator.Unsafe()); len(unawaited) > 0 && !s.awaitingReports() {
+		s.writes.replicator.AwaitOutside(unawaited)
+	}
+	return unsafe
 }
 
 // askHolder uses a turn to ask for carried writes, and returns the airtime of the request. That is zero if none is due.
