@@ -26,22 +26,24 @@ func TestTheListOfWhatIsMissingHasEachPatientOnce(t *testing.T) {
 func TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
-	for _, key := range []string{"P-1", "P-2", "P-3"} {
+	for _, key := range []string{"P-1", "P-2", "P-3", "P-7"} {
 		s.write(1, line(key, "register", `{"ward":"A"}`), line(key, "discharge", `{"outcome":"home"}`))
 	}
 	s.write(1, line("P-4", "register", `{"ward":"A"}`), line("P-5", "register", `{"ward":"B"}`))
 	s.write(0, line("P-1", "register", `{"admit":true}`), line("P-2", "note", `{}`), line("p2", "move", `{"ward":"B"}`),
-		line("P-3", "note", `{}`), line("P-4", "move", `{"ward":"B"}`), line("P-5", "note", `{}`))
+		line("P-3", "note", `{}`), line("P-4", "move", `{"ward":"B"}`), line("P-5", "note", `{}`),
+		line("P-7", "note", `{}`), line("p7", "correction", `{}`))
 	s.write(1, line("P-6", "note", `{}`)) // whose receipt brings the index of all that
 	s.stop()
 	s.phones[0].Close()
 	s.replace()
 	s.await(v1+"status", fields{"state": "gaps"})
 	s.expect(request{path: v1 + "missing"}, 200, fields{
-		"charts.#.key":          `["P-4","P-5","P-1","P-2","P-3"]`,
-		"charts.#.in_care":      "[true,true,false,false,false]",
-		"charts.#.place_unsure": "[true,false,false,false,false]",
-		"charts.#.care_unknown": "[false,false,true,true,false]",
+		// A missing registration or move puts a patient on the board. A missing correction may have struck the discharge.
+		"charts.#.key":          `["P-1","P-2","P-4","P-5","P-7","P-3"]`,
+		"charts.#.in_care":      "[true,true,true,true,false,false]",
+		"charts.#.place_unsure": "[true,true,true,false,false,false]",
+		"charts.#.care_unknown": "[false,false,false,false,true,false]",
 	})
-	s.expect(request{path: v1 + "gaps"}, 200, fields{"entities.#(care_unknown==true)#.key": `["P-1","p2"]`})
+	s.expect(request{path: v1 + "gaps"}, 200, fields{"entities.#(care_unknown==true)#.key": `["p7"]`})
 }
