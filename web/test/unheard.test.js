@@ -80,3 +80,23 @@ test("a held act is listed, and can be dismissed", async (t) => {
   const [request] = await Promise.all([page.waitForRequest("**/dismissals"), press(page, "Dismiss"), confirmed]);
   assert.deepEqual(request.postDataJSON(), { ids: [acts[0]?.id] });
 });
+
+test("the report marks a ward that is a guess, and names those who may be in care", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  const charts = [
+    { key: "P-1", name: "Ada", ward: "A", bed: "4", missing: 1, in_care: true, place_unsure: true },
+    { key: "P-2", name: "Bo", ward: "A", bed: "5", missing: 1, in_care: true },
+    { key: "P-3", name: "Cy", missing: 1, care_unknown: true },
+  ];
+  const standing = { state: "gaps", missing: 3, unheard: [], except: [] };
+  const json = { standing, charts, phones: [], named: [], uncounted: 0, unproved: 0 };
+  await page.route("**/api/v1/missing", (route) => route.fulfill({ json }));
+  await page.getByRole("link", { name: "Enrol" }).first().waitFor();
+  await page.goto(`${site.url}/console/#proof`);
+  await page.getByRole("row", { name: "P-1 Ada A? 4?" }).waitFor();
+  await page.getByRole("row", { name: "P-2 Bo A 5 1" }).waitFor();
+  await page.getByText(/not known; at least 2.*whether they are in care: P-3/).waitFor();
+});

@@ -91,7 +91,7 @@ function unheard({ standing, phones }, status) {
   const awaited = standing.unheard.length;
   // Writing a phone off or revoking it ends the wait for it. It has still not been heard.
   const givenUp = status.phones
-    .filter((p) => !p.heard && !p.retired && (p.written_off || p.revoked))
+    .filter((p) => !p.heard && !p.online && !p.retired && (p.written_off || p.revoked))
     .map((p) => p.name);
   return [
     awaited > 0 && h("p", {}, `Other records, of any time, may be on ${count(awaited, "phone")} not heard from yet.`),
