@@ -61,7 +61,8 @@ func factsOf(recorded []Act) (patients []facts) {
 		}
 		slices.SortFunc(acts, func(a, b Act) int { return cmp.Or(cmp.Compare(a.Done, b.Done), a.N-b.N) })
 		f, whole := personFacts(acts)
-		if !whole {
+		ofUnrecordedStay := func(a Act) bool { return a.Person == acts[0].Person && a.Stay > len(f.stays) }
+		if !whole || slices.ContainsFunc(recorded, ofUnrecordedStay) {
 			return nil
 		}
 		for _, a := range acts {

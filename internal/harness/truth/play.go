@@ -173,6 +173,7 @@ func (g *game) playTurn(conditions Conditions) {
 	}
 	g.settle()
 	if judged {
+		g.settle() // an app may go by a list of charts that is up to 20 s old, and still call its board current
 		g.judgeScreens()
 	}
 }
