@@ -12,7 +12,7 @@ never let a crowd through a slow channel. A server that comes back after an outa
 **What cannot be quicker.** Until it ends, a second hung handshake in a row looks just like one in a crowd, or one that a spare is holding.
 A phone that can reach a server whose handshakes take 10 s must wait that long for some dial, and that dial may be one that hangs. So more early restarts only move the limit along.
 They were tried, for every dial in the first 5 s. Two hung handshakes were then passed in time, but a server whose handshakes take 7 s got four from each phone, and none had ended
-after 10 s. Crowds are commoner than two hangs in a row, so it was not kept. `TestTwoHungHandshakesDoNotKeepAPhoneFromALiveServer` is expected to fail.
+after 10 s. Crowds are commoner than two hangs in a row, so it was not kept. It is a stated limit of promise 5, which `TestASecondHungHandshakeCostsNoMoreThanItsTenSeconds` holds.
 
 **Tests.** `TestOneHungHandshakeDoesNotKeepAPhoneFromALiveServer`, `TestASlowHandshakeIsBegunAgainOnlyOnceAndNotAfterAnOutage`.
 

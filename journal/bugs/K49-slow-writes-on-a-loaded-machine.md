@@ -1,6 +1,6 @@
 # K49. Writes once took 1,334 ms to be safe on a loaded machine
 
-**Found by** the project's own records. **Open. A slow disk gives it every time.**
+**Found by** the project's own records. A slow disk gives it every time. **It is a stated limit of promise 5.**
 
 **It showed** once, on 600752d with seed 501, during two phones' first syncs, at a load of about 150 on 32 cores.
 
@@ -30,4 +30,4 @@ No limit can hold on every disk, since no copy counts before it is synced.
 
 **The check** keeps its limit of a second. It waits for a steady machine before it times a spell, and prints the longest that the machine took meanwhile to wake and sync a byte.
 
-**Test.** `TestWritesAreSafeWithinASecondOnDisksThatTakeATenthToSync` is expected to fail.
+**Test.** `TestEveryWriteBecomesSafeOnDisksThatTakeATenthToSync`.

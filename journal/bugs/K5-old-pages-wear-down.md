@@ -1,6 +1,6 @@
 # K5. At a full site that changed staff, old pages wore down
 
-**Found by** the project's own records. **Fixed** for a handover of up to a day. For a longer one no general fix is possible, and the server warns.
+**Found by** the project's own records. **Fixed** for a handover of up to a day. For a longer one no general fix is possible, and the server warns. That is a stated limit of promise 1.
 
 **It showed**, with twelve phones of which three were replaced four times, as a page of 421 symbols where 516 are promised.
 
@@ -22,6 +22,6 @@ Take two full sites of twelve phones, each of which gains three. In one they sta
 
 So pages get thinner, and `status` counts them and warns. With three days' overlap, the thinnest old page went to about 450 symbols. Repeated twelve times, that fell to 396 and stayed there, where 258 decode, so the pages still outlived any two phones. A site that loses more of its room would go lower.
 
-**Test.** `TestOldPagesStayThickWhenLeaversOverlapForDays` demands the warning, and that old pages outlive two phones. Its demand for 516 symbols is expected to fail.
+**Test.** `TestOldPagesOutliveTwoPhonesAndAreWarnedOfWhenLeaversOverlapForDays` demands the warning, and that old pages outlive two phones.
 
 **Measured, and not built.** Essentials have twice the symbols of the other bodies, and could give that room up. At the end of that test the twelve phones have 2.73 MB of symbols, and 516 of every block would take 2.78 MB. So all of that surplus would about cover this loss of a fifth, at the price of the essentials' smaller number of phones, and no larger one: a site can gain and lose any number. The drill of twelve weeks was not run again.

@@ -107,7 +107,7 @@ func (a *Album) ShareBytes(body, count int) int64 {
 	if count == 0 {
 		return 0
 	}
-	return int64(count*share.WidthOf(a.bodies[body].Size) + proofBytes)
+	return int64(count*(share.WidthOf(a.bodies[body].Size)+share.ChecksumBytes) + proofBytes)
 }
 
 // largeLevel is how many symbols of each body a phone is given, at a site with so many that count.

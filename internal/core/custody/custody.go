@@ -71,7 +71,7 @@ func (p *Page) shareBytes(layer share.Layer, count int) int64 {
 	if layer == share.Rest {
 		size = p.Size - p.EssentialBytes
 	}
-	return int64(count*share.WidthOf(size) + proofBytes)
+	return int64(count*(share.WidthOf(size)+share.ChecksumBytes) + proofBytes)
 }
 
 // Pages is a server's pages, in order. Neighbours may overlap, but none is covered by the others.

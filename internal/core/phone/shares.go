@@ -75,7 +75,7 @@ func (p *Phone) onShares(m *wire.Shares) error {
 			return errors.New("a share of an impossible shape")
 		}
 		old, _ := p.shares.Find(s.Block)
-		growth := int64(len(s.Symbols) + bytesInShare - old.Size)
+		growth := int64(len(s.Symbols) + s.Count()*share.ChecksumBytes + bytesInShare - old.Size)
 		if s.Count() < old.Count && !p.disproved[s.Block] || s.Count() > old.Count && growth > p.free(event.Span{}) {
 			continue
 		}

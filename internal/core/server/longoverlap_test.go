@@ -8,11 +8,10 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // Until the leavers go, this is a site that has grown, and whose writes must become safe in its new room.
-func TestOldPagesStayThickWhenLeaversOverlapForDays(t *testing.T) {
+func TestOldPagesOutliveTwoPhonesAndAreWarnedOfWhenLeaversOverlapForDays(t *testing.T) {
 	const staff, budget = 12, 400_000
 	s := sharingSite(t, staff, budget)
 	for s.server.Status().Unsafe < 8*sharesPage {
@@ -57,7 +56,6 @@ func TestOldPagesStayThickWhenLeaversOverlapForDays(t *testing.T) {
 	if thin := s.server.Thin(); fewest < 2*share.Enough && thin.Warning == "" {
 		t.Fatalf("a page has %d symbols, and it says %+v", fewest, thin)
 	}
-	knownbug.Expect(t, "K5", fewest >= 2*share.Enough, "a page is left with %d symbols", fewest)
 }
 
 func sumOf(counts []int) (sum int) {

@@ -14,9 +14,8 @@ const maxGuesses = 64
 
 // A Gathering is the shares of one block, sorted by whether their proofs hold.
 //
-// A share that fails its proof may still have right symbols: those before the first wrong one, which are all that is
-// left once the share has been cut short. Nothing says which they are, but a block decodes only from right symbols,
-// so they can be tried.
+// A share that fails its proof may still have right symbols. Its checksums say which. Where it has none, or they are
+// wrong too, the right ones are searched for: a block decodes only from those.
 type Gathering struct {
 	Proved  []Held
 	Doubted []Held
@@ -57,6 +56,9 @@ func (g Gathering) Decode() (run.Run, error) {
 		if r, err := Decode(g.Proved); !errors.Is(err, ErrTooFew) {
 			return r, err
 		}
+	}
+	if r, err := g.decodeUndamaged(); err == nil {
+		return r, nil
 	}
 	if r, err := g.guess(); err == nil {
 		return r, nil

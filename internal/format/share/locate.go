@@ -17,7 +17,7 @@ const mostDoubted = 4 * K
 
 // locate decodes a block from those of its symbols that others bear out.
 func (g Gathering) locate() (run.Run, error) {
-	symbols, of := g.candidates()
+	symbols, of := g.candidates(mostDoubted)
 	r, err := g.locateAmong(symbols, of)
 	for _, search := range []iter.Seq[[]symbol]{siftings(symbols, of.Width), g.cuts(symbols, of.Width), g.narrowings(symbols, of.Width)} {
 		if err == nil {
@@ -49,15 +49,15 @@ func (g Gathering) locateAmong(symbols []symbol, of Share) (run.Run, error) {
 	return run.Run{}, ErrTooFew
 }
 
-// candidates is the proved symbols, and the first of each doubted share that is as wide as they. It gives one of those
-// shares too.
-func (g Gathering) candidates() (symbols []symbol, of Share) {
+// candidates is the proved symbols, and the first of each doubted share that is as wide as they, up to so many of
+// those in all. It gives one of the shares too.
+func (g Gathering) candidates(most int) (symbols []symbol, of Share) {
 	if len(g.Doubted) == 0 {
 		return nil, of
 	}
 	of = slices.Concat(g.Proved, g.Doubted)[0].Share
 	length := Half
-	for g.symbols(g.Doubted, length)-g.symbols(nil, 0) > mostDoubted {
+	for g.symbols(g.Doubted, length)-g.symbols(nil, 0) > most {
 		length--
 	}
 	symbols = symbolsIn(g.Proved)

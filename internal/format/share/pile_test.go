@@ -88,7 +88,7 @@ func TestEachSpoiledSealOfAPageIsAskedForAgain(t *testing.T) {
 }
 
 func TestDoubtedSharesAreTriedOnceTheProvedOnesAreTooFew(t *testing.T) {
-	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
+	held := oldSharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
 	spoil(&held[0], 0)
 	spoil(&held[2], Half-1)
 	disk, keys := memstore.New(), oneKey{signerOf(1).Secret.Key()}

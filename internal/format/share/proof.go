@@ -2,6 +2,7 @@ package share
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
@@ -18,6 +19,17 @@ type Proof struct {
 	By        event.Term // the term whose server signed
 	Dropped   event.Hash // the chain of the symbols that follow those of the share
 	Signature trust.Signature
+	Checksums []byte // of each symbol, end to end
+}
+
+// UnmarshalCBOR also reads a proof of release 0.6.0 or earlier, which is a list of three items and has no checksums.
+func (p *Proof) UnmarshalCBOR(data []byte) error {
+	const listOfThree, listOfFour, null = 0x83, 0x84, 0xf6
+	if data[0] == listOfThree {
+		data = slices.Concat([]byte{listOfFour}, data[1:], []byte{null})
+	}
+	type fields Proof
+	return pack.Decode(data, (*fields)(p))
 }
 
 // chainFrom is the chain at a symbol, given the chain of what follows the share's last.
@@ -38,7 +50,7 @@ func (s *Share) message(phone event.PhoneID) []byte {
 }
 
 func (s *Share) sign(phone event.PhoneID, signer run.Signer) {
-	s.Proof = &Proof{By: signer.Term}
+	s.Proof = &Proof{By: signer.Term, Checksums: s.checksums(phone)}
 	s.Proof.Signature = signer.Secret.Sign(trust.ForShare, s.message(phone))
 }
 

@@ -113,6 +113,7 @@ func (s Share) First(count int) Share {
 	if s.Proof != nil {
 		proof := *s.Proof
 		proof.Dropped = s.chainFrom(count, proof.Dropped)
+		proof.Checksums = proof.Checksums[:min(len(proof.Checksums), count*ChecksumBytes)]
 		s.Proof = &proof
 	}
 	s.Symbols = s.Symbols[:count*s.Width]

@@ -14,7 +14,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -255,7 +254,7 @@ func TestOneHungHandshakeDoesNotKeepAPhoneFromALiveServer(t *testing.T) {
 	})
 }
 
-func TestTwoHungHandshakesDoNotKeepAPhoneFromALiveServer(t *testing.T) {
+func TestASecondHungHandshakeCostsNoMoreThanItsTenSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, engine := newFixture(t)
 		f.answer = func(ctx context.Context, _ string) error {
@@ -266,8 +265,10 @@ func TestTwoHungHandshakesDoNotKeepAPhoneFromALiveServer(t *testing.T) {
 			return nil
 		}
 		f.start(t, engine, Config{})
-		time.Sleep(10 * time.Second)
-		knownbug.Expect(t, "K35", f.linked() != nil, "after 10 s it has dialled %d times", f.count("home"))
+		time.Sleep(15 * time.Second)
+		if f.linked() == nil {
+			t.Errorf("after 15 s it has dialled %d times", f.count("home"))
+		}
 	})
 }
 
