@@ -34,3 +34,6 @@ Sending every write to four keepers would hide one frozen phone at a third more 
 | Now, three freezes | 0.12 to 0.13 | 0.48, 0.57, 0.57 | 0.64 | 21 to 45 |
 | Now, nine in ten frozen by turns | 0.20 | 0.62 | 0.65 | 55 |
 | Either, with none frozen | 0.12 | 0.22 | 0.23 | 6 to 12 |
+
+It costs the rebuild nothing that I could measure. On `ridgeback-wifi`, by turns on the same four cores of a loaded machine, it settled in 26.6, 27.2 and 29.7 s, with 36.5 to 36.8 MB on the air. 0.6.0 took 28.1, 26.8 and 28.4 s.
+One earlier run, whose server shared its cores with other work, took 55 s with the air idle for 25.

@@ -31,7 +31,7 @@ func newPhoneJoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			st, err := folder.OpenPhone(dir, diskstore.Options{Revertible: phone.Revertible, Vital: phone.Vital})
+			st, err := folder.OpenPhone(dir, diskstore.Options{Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable})
 			if err != nil {
 				return err
 			}

@@ -6,13 +6,12 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/model/event"
 )
 
 // settleRefused dismisses the refused writes that have the given ids, and logs the others, which keep a phone from
 // retiring. It dismisses none if an id is not of a refused write.
 func settleRefused(engine *phone.Phone, dismiss []string, log *slog.Logger) error {
-	refused := slices.DeleteFunc(engine.Outbox(), func(w phone.Pending) bool { return w.State != event.Refused })
+	refused := engine.Refused()
 	for _, id := range dismiss {
 		if !slices.ContainsFunc(refused, func(w phone.Pending) bool { return w.Event.ID.String() == id }) {
 			return fmt.Errorf("--dismiss %q is not the id of a refused write on this phone", id)

@@ -81,7 +81,7 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 	return phone.Config{
 		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Random: rand.Reader,
 		Recalls: clinic.RelatedKinds, Ties: clinic.TyingKinds,
-		KeepAll: o.keepAll, FormsOutliveBoots: true,
+		KeepAll: o.keepAll,
 	}, nil
 }
 
@@ -95,7 +95,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	if !folder.IsPhone(o.dir) && !folder.IsServer(o.dir) {
 		return notEnrolled
 	}
-	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget, Revertible: phone.Revertible, Vital: phone.Vital})
+	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget, Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable})
 	if err != nil {
 		return err
 	}

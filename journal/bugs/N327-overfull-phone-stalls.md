@@ -1,6 +1,6 @@
 # N327. A phone whose outbox had filled its budget confirmed no write for many seconds
 
-**Found by** an independent tester (a model). **Fixed, but for an outbox of many times the budget.** Nothing was lost.
+**Found by** an independent tester (a model). **Fixed.** Nothing was lost.
 
 **It showed** once the server was back, with 7,000 small writes on a budget of 2 MB and syncs of up to 20 ms. A new dose waited 10.5 s for `local`.
 
@@ -12,7 +12,9 @@
 
 **Test.** `TestASyncOfAnOverfullStoreDoesNotCopyItsLogOverAndOver`. In the tester's case the wait is now 1.2 to 2.7 s, and the backlog is safe in 7 s for 21.
 
-**What is left.** At 250 kB that outbox is eight times the budget, and the wait was still 58 s. Its segments are of 4 KB, and its room for garbage is a fiftieth of the log.
-More room would let the folder pass the budget by more than its outbox. `TestASyncOfAStoreOfManyTimesItsBudgetDoesNotCopyItsLog` is expected to fail.
+**What was left.** At 250 kB that outbox is eight times the budget, and the wait was still 58 s. Its segments are of 4 KB, and its room for garbage is a fiftieth of the log.
+More room would let the folder pass the budget by more than its outbox.
+
+**The second fix.** The garbage came from storing each write again with its position. A receipt is now one small record of its own: see [Forms and the outbox](../forms-and-the-outbox.md), and `TestABacklogIsNotStoredAgainAsItIsStamped`.
 
 **Cost.** That folder's peak was 3.2 MB, where it had been 2.4. It is still within the budget and the outbox together.

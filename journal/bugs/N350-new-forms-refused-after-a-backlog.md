@@ -8,7 +8,7 @@
 
 **Fix.** There are as many lists as the forms need, so none is ever unknown, and a list is stored whenever it changes. To store a list as it shrank, and no more, would still have stopped care during the backlog. A refused write's mark now goes with it too.
 
-**Tests.** `TestTheMarksOfABacklogGoWithIt`, `TestAPhoneWithAnUnreadBacklogRecordsNoneOfItTwiceAndTakesNewForms`, `TestMarksDoNotPileUpWhileAFileStaysUnread`.
+**Test.** `TestAPhoneWithAnUnreadBacklogRecordsNoneOfItTwiceAndTakesNewForms`. [A full list of forms](../forms-and-the-outbox.md) has since replaced the marks.
 
 **Cost.** The manifest, which is written at each sync, has about 4.6 bytes for each form that is remembered: 2.4 kB as a rule, and 46 kB with 10,000 unsent. Each form costs two records of about 90 bytes in the log.
 During a start with read errors, a new form is refused if its mark is another's: one in 8 million as a rule.

@@ -31,7 +31,8 @@
 //
 //	link.go        the handshake, the fence, and the switch on each message
 //	silence.go     pings, and when to give up on a connection
-//	outbox.go      the phone's own writes; submit.go sends them, and takes their receipts
+//	outbox.go      the phone's own writes; submit.go sends them; outboxstore.go and receipts.go store them
+//	forms.go       the tokens by which a write that is entered twice counts once
 //	seen.go        what a write says that its author had seen; recall.go and unheld.go help it
 //	sync.go        reports, and the runs that a server sends to be kept
 //	shares.go      the erasure-coded shares that it holds

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lifeboat/internal/model/clock"
-	"lifeboat/internal/model/event"
 )
 
 // The duty is taken away behind the phone's back, so any look through its runs would find them free to be pruned.
@@ -28,16 +27,12 @@ func TestAFullPhoneDoesNotLookThroughItsRunsAtEveryInput(t *testing.T) {
 func TestRememberedFormsPushOutNoDuty(t *testing.T) {
 	p := phoneOnDuty(t, 500)
 	p.SetBudget(p.runStore.Bytes() * 130 / 100)
-	term := event.NewTerm(2, 0)
-	for n := range uint32(maxForms) {
-		w := p.outbox.byID[p.outbox.add(write, fmt.Sprint(n)).ID]
-		w.State = event.Stamped
-		w.Position = event.Position{Term: term, Seq: n + 1}
-		w.changed()
-		p.outbox.release(event.Spans{w.Position.Span()})
+	const forms = 7000
+	for n := range forms {
+		makeSafe(p.outbox, p.outbox.add(write, fmt.Sprint(n)).ID)
 		p.Drain(clock.Now{Mono: time.Duration(n) * time.Second})
 	}
-	if held := p.runStore.Holdings().Whole.Len(); held != 500 || len(p.outbox.forms) != maxForms {
-		t.Errorf("with %d forms remembered, it holds %d of 500", len(p.outbox.forms), held)
+	if held := p.runStore.Holdings().Whole.Len(); held != 500 || len(p.outbox.forms.byHash) != forms {
+		t.Errorf("with %d forms remembered, it holds %d of 500", len(p.outbox.forms.byHash), held)
 	}
 }

@@ -13,8 +13,8 @@ func (p *Phone) SignHandover(message []byte) trust.Signature {
 	return p.id.Secret.Sign(trust.ForHandover, message)
 }
 
-// UnreadableWrites counts those of the outbox that this boot had to start without.
-func (p *Phone) UnreadableWrites() int { return len(p.outbox.unread) }
+// UnreadableWrites counts those of the outbox that the disk cannot give.
+func (p *Phone) UnreadableWrites() int { return p.outbox.unreadable() }
 
 // Checkpoints is the newest of each server.
 func (p *Phone) Checkpoints() []checkpoint.Issue { return p.checkpoints.Read(p.checkpoints.Names()) }

@@ -52,7 +52,7 @@ func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
 		return ErrEnrolled
 	}
 	if err != nil || id.Site != inv.Site {
-		if old := openOutbox(st, event.ID{}); old.writes.len()+len(old.unread) > 0 {
+		if hasWrites(st) {
 			return errStranded
 		}
 		id.Secret, err = trust.NewSecret(random)

@@ -68,6 +68,6 @@ func (p *Phone) storedOf(writes []*pending) []*pending {
 		return writes
 	}
 	return slices.DeleteFunc(slices.Clone(writes), func(w *pending) bool {
-		return w.Event.ID.Boot == p.outbox.next.Boot && w.Event.ID.Counter >= p.durability.stored.counter
+		return w.id.Boot == p.outbox.next.Boot && w.id.Counter >= p.durability.stored.counter
 	})
 }

@@ -1,12 +1,8 @@
 package phone
 
 import (
-	"cmp"
-	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/format/run"
@@ -16,12 +12,8 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-const (
-	outboxPrefix = "o"
-	formPrefix   = "f"
-	lastKey      = "pl"
-	maxForms     = 512 // remembered after their writes are safe
-)
+// lastKey has the trace of the newest write that has left the outbox.
+const lastKey = "pl"
 
 // Pending is one of the phone's own writes that is not yet safe.
 type Pending struct {
@@ -33,29 +25,30 @@ type Pending struct {
 	Dismissed bool   // see Phone.Dismiss
 }
 
+// A pending is what the outbox keeps in memory of every write. The event itself is on the disk: see outboxstore.go.
 type pending struct {
-	Pending
-	number       uint64 // counts the writes of this disk
-	form         string // the key of the form that it came from, by which a double tap is known
-	size         int64  // bytes on disk
-	waiting      int64  // its part of outbox.waiting: its size if it is a stamped large body, and otherwise zero
-	stampedBytes int64  // likewise, of outbox.stampedBytes
-	sent         bool   // on this connection, in this term
-	awaited      bool   // it was sent, and is counted among the link's unanswered writes
-	tried        bool   // it may have reached some server
-	section      *section
+	id       event.ID
+	number   uint64 // counts the writes of this disk
+	time     int64  // the event's
+	state    event.State
+	position event.Position
+	reason   string // why it was refused
+
+	cached  *event.Event // nil unless it is among the newest
+	receipt *receipt     // the stored one that has its position
+	section *section
+
+	size, bodySize int32    // the bytes of its record on disk, and of its body
+	form           formHash // zero if it came with no form
+
+	dismissed bool
+	sent      bool // on this connection, in this term
+	awaited   bool // it was sent, and is counted among the link's unanswered writes
+	tried     bool // it may have reached some server
 }
 
 func (w *pending) notice() Notice {
-	return Notice{ID: w.Event.ID, State: w.State, Position: w.Position, Reason: w.Reason}
-}
-
-type pendingRecord struct {
-	_      struct{} `cbor:",toarray"`
-	Event  []byte
-	At     event.Spans // its position, once stamped
-	Form   string
-	Reason string
+	return Notice{ID: w.id, State: w.state, Position: w.position, Reason: w.reason}
 }
 
 // A trace is what is remembered of a write that has left the outbox.
@@ -66,34 +59,28 @@ type trace struct {
 	Position event.Position
 }
 
-// A safeForm is a form's trace, with its key. It is kept in memory, so that no failed read lets a form count twice.
-type safeForm struct {
-	key string
-	trace
-}
-
-func (f safeForm) compare(other safeForm) int { return cmp.Compare(f.Number, other.Number) }
-
 // outbox holds the phone's writes, oldest first, until they are safe.
 type outbox struct {
 	store    store.Store
 	writes   writeList
 	queue    []*pending // the local ones that are not sent
 	byID     map[event.ID]*pending
-	byForm   map[string]*pending
-	forms    []safeForm // of the newest safe writes, oldest first
-	marks    *formMarks // nil without Config.FormsOutliveBoots
-	last     trace      // the newest write of this disk
-	link     event.ID   // the newest write before this boot, which this boot's events name as their After
+	cache    eventCache
+	forms    *formLog
+	last     trace    // the newest write of this disk
+	link     event.ID // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
 	released uint64   // the number of the newest that has left the outbox
+	receipts uint64   // the number of the newest stored receipt
 	next     event.ID // of the next write
 	bytes    int64    // on disk
 	// waiting is the bytes of large bodies that wait for room on other phones, which may take weeks. They are not
 	// set against the phone's room, or they would squeeze out its shares of everything else.
 	waiting      int64
-	stampedBytes int64   // of the other writes that have a receipt
-	unread       []error // one for each write that the disk could not read at boot
+	stampedBytes int64 // of the other writes that have a receipt
+
+	unread    []error    // one for each write that the disk could not read at boot
+	suspended []*pending // the writes that it has failed to read since; they are in none of the lists above
 
 	// ids names the writes that are not refused, and largeIDs those of them that travel apart between phones.
 	ids, largeIDs stretch.Ranges
@@ -102,102 +89,64 @@ type outbox struct {
 	batchLen  int
 }
 
-func openOutbox(st store.Store, next event.ID) *outbox {
-	o := &outbox{store: st, byID: map[event.ID]*pending{}, byForm: map[string]*pending{}, next: next}
+// openOutbox reads a store's outbox, for a boot whose first write will have an id. It changes nothing in the store if
+// it fails.
+func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
+	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget)}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
 	o.released = o.last.Number
-	for _, key := range slices.Sorted(maps.Keys(st.List())) {
-		var t trace
-		if strings.HasPrefix(key, formPrefix) && pack.Load(st, key, &t) == nil {
-			o.forms = append(o.forms, safeForm{key, t})
-		} else if number, ok := strings.CutPrefix(key, outboxPrefix); ok && len(number) == 8 {
-			o.load(key, binary.BigEndian.Uint64([]byte(number)))
-		}
-	}
-	for form := range o.byForm { // a power cut can bring back a write that was safe
-		key := formKey(form)
-		o.forms = slices.DeleteFunc(o.forms, func(f safeForm) bool { return f.key == key })
-	}
-	slices.SortStableFunc(o.forms, safeForm.compare)
+	keys := slices.Sorted(maps.Keys(st.List()))
+	o.loadWrites(keys)
 	o.link = o.last.ID
-	return o
+	o.allowForUnread()
+	if len(o.unread) > 0 && !cfg.LeaveUnreadableWrites {
+		return nil, o.unread[0]
+	}
+	o.loadReceipts(keys)
+	o.unsend()
+	o.openForms(cfg)
+	o.adoptOldForms(keys)
+	return o, nil
 }
 
-// load skips a damaged write, which the store reports, and notes an unreadable one. No later write takes the key of either.
-func (o *outbox) load(key string, number uint64) {
-	defer func() { o.last.Number = max(o.last.Number, number) }()
-	var record pendingRecord
-	err := pack.Load(o.store, key, &record)
-	if errors.Is(err, store.ErrUnreadable) {
-		o.unread = append(o.unread, err)
+// openForms reads the list of forms, and adds to it those of the outbox that an earlier release took.
+func (o *outbox) openForms(cfg Config) {
+	if cfg.FormsEndWithBoot {
+		o.forms = loadForms(nil)
+	} else {
+		o.forms = loadForms(o.store)
 	}
-	if err != nil {
-		return
-	}
-	r := event.NewReader(record.Event)
-	w := &pending{Pending: Pending{Event: r.Event(), State: event.Local, Reason: record.Reason}, number: number, form: record.Form, tried: true}
-	if r.Close() != nil {
-		return
-	}
-	if record.Reason != "" {
-		w.State = event.Refused
-		_ = pack.Load(o.store, dismissalKey(w.Event.ID), &w.Dismissed) // without it, the user is asked again
-	} else if len(record.At) > 0 {
-		w.State = event.Stamped
-		w.Position = record.At[0].First()
-	}
-	o.track(w)
-	o.encode(w)
-}
-
-func (o *outbox) track(w *pending) {
-	o.writes.add(w)
-	o.byID[w.Event.ID] = w
-	if w.State != event.Refused {
-		o.ids.Add(w.Event.ID)
-		if len(w.Event.Body) >= mesh.LargeBody {
-			o.largeIDs.Add(w.Event.ID)
+	for w := range o.writes.all() {
+		if _, listed := o.forms.find(w.form); !listed {
+			o.noteForm(w)
 		}
 	}
-	if w.State == event.Local {
-		o.queue = append(o.queue, w)
-	}
-	if w.form != "" {
-		o.byForm[w.form] = w
-	}
-	if w.number > o.last.Number {
-		o.last = trace{Number: w.number, ID: w.Event.ID}
-	}
 }
 
-// recorded finds a form's write.
-func (o *outbox) recorded(form string) (_ Notice, found bool) {
-	if w := o.byForm[form]; w != nil {
-		return w.notice(), true
+// noteForm lists the form of a write that is new, or has just become safe.
+func (o *outbox) noteForm(w *pending) {
+	if w.form == (formHash{}) {
+		return
 	}
-	key := formKey(form)
-	if i := slices.IndexFunc(o.forms, func(f safeForm) bool { return f.key == key }); i >= 0 {
-		return Notice{ID: o.forms[i].ID, State: event.Safe, Position: o.forms[i].Position}, true
+	f := form{hash: w.form, id: w.id}
+	if w.state == event.Safe {
+		f.safeAt = w.position
 	}
-	return Notice{}, false
+	o.forms.put(f)
 }
 
-// add records an event, unless its form is already recorded.
-func (o *outbox) add(e event.Event, form string) Notice {
-	if form != "" {
-		if notice, found := o.recorded(form); found {
-			return notice
-		}
-		o.marks.add(formKey(form))
-	}
+// add records an event, which came with a form unless the token is empty.
+func (o *outbox) add(e event.Event, token string) Notice {
 	e.ID = o.next
-	if e.ID.Counter == 1 || o.mayBeOvertaken() || len(o.unread) > 0 {
+	if e.ID.Counter == 1 || o.mayBeOvertaken() || o.unreadable() > 0 {
 		e.After = o.link
 	}
 	o.next.Counter++
-	w := &pending{Pending: Pending{Event: e, State: event.Local}, number: o.last.Number + 1, form: form}
+	w := newPending(&e, o.last.Number+1, token)
+	o.noteForm(w)
+	w.size = o.put(w, pendingRecord{Event: e.Append(nil), Form: token})
 	o.track(w)
-	o.save(w)
+	o.cache.add(w, &e)
 	if o.latest.Wrote != e.ID.Boot {
 		o.latest.Wrote = e.ID.Boot
 		o.latest.Number = w.number
@@ -206,87 +155,98 @@ func (o *outbox) add(e event.Event, form string) Notice {
 	return w.notice()
 }
 
+func newPending(e *event.Event, number uint64, token string) *pending {
+	w := &pending{id: e.ID, number: number, time: e.Time, state: event.Local, bodySize: int32(len(e.Body))}
+	if token != "" {
+		w.form = hashOfForm(token)
+	}
+	return w
+}
+
+// track puts a write in the outbox's lists.
+func (o *outbox) track(w *pending) {
+	o.writes.add(w)
+	o.byID[w.id] = w
+	o.weigh(w, +1)
+	if w.state != event.Refused {
+		o.ids.Add(w.id)
+		if w.bodySize >= mesh.LargeBody {
+			o.largeIDs.Add(w.id)
+		}
+	}
+	if w.state == event.Local {
+		o.queue = append(o.queue, w)
+	}
+	if w.number > o.last.Number {
+		o.last = trace{Number: w.number, ID: w.id}
+	}
+}
+
+// untrack undoes track, for a write that the caller has taken out of o.writes and the queue.
+func (o *outbox) untrack(w *pending) {
+	delete(o.byID, w.id)
+	o.weigh(w, -1)
+	o.stopCopying(w.id)
+}
+
+// weigh adds a write to the outbox's totals of bytes, or with a sign of -1 takes it away.
+func (o *outbox) weigh(w *pending, sign int64) {
+	size := sign * int64(w.size)
+	o.bytes += size
+	if w.state == event.Stamped && w.bodySize >= run.LargeBody {
+		o.waiting += size
+	} else if w.state == event.Stamped {
+		o.stampedBytes += size
+	}
+}
+
+// setState changes the state of a write that stays in the outbox.
+func (o *outbox) setState(w *pending, state event.State, at event.Position) {
+	o.weigh(w, -1)
+	w.state = state
+	w.position = at
+	o.weigh(w, +1)
+	w.changed()
+}
+
 // mayBeOvertaken reports whether a write of an earlier boot could yet be stamped again, after this boot's.
 // Then any one of this boot's events must be enough to put the two in order.
 func (o *outbox) mayBeOvertaken() bool {
 	for w := range o.writes.all() {
-		if w.State != event.Refused {
-			return w.Event.ID.Boot != o.next.Boot
+		if w.state != event.Refused {
+			return w.id.Boot != o.next.Boot
 		}
 	}
 	return false
 }
 
-func formKey(form string) string {
-	return formPrefix + event.Digest([]byte(formPrefix + form)).String()[:32]
-}
-
-func (w *pending) key() string {
-	return string(binary.BigEndian.AppendUint64([]byte(outboxPrefix), w.number))
-}
-
-func (o *outbox) save(w *pending) { o.store.Put(w.key(), o.encode(w)) }
-
-// encode also accounts for the record's size.
-func (o *outbox) encode(w *pending) []byte {
-	record := pendingRecord{Event: w.Event.Append(nil), Form: w.form, Reason: w.Reason}
-	if w.State == event.Stamped {
-		record.At = event.Spans{w.Position.Span()}
-	}
-	value := pack.Record(record)
-	size := int64(len(w.key()) + len(value) + store.Overhead)
-	o.bytes += size - w.size
-	w.size = size
-	if w.State == event.Stamped && len(w.Event.Body) >= run.LargeBody {
-		o.waiting += size - w.waiting
-		w.waiting = size
-	} else if w.State == event.Stamped {
-		o.stampedBytes += size - w.stampedBytes
-		w.stampedBytes = size
-	}
-	return value
-}
-
 // release drops the writes that are safe, and returns their notices.
 func (o *outbox) release(safe event.Spans) (notices []Notice) {
 	taken := o.writes.take(safe)
-	// The newest write of all may not be durable yet, and the next boot must not be linked to one that is gone.
-	if n := len(taken) - 1; n >= 0 && taken[n].number > o.released {
-		o.released = taken[n].number
-		o.store.Put(lastKey, pack.Record(trace{Number: taken[n].number, ID: taken[n].Event.ID}))
-	}
+	o.noteReleased(taken)
 	for _, w := range taken {
-		w.State = event.Safe
+		o.untrack(w)
+		w.state = event.Safe
+		o.noteForm(w)
+		o.erase(w)
 		notices = append(notices, w.notice())
-		o.forget(w)
 	}
 	return notices
 }
 
-func (o *outbox) forget(w *pending) {
-	if w.Dismissed {
-		o.store.Delete(dismissalKey(w.Event.ID))
-	}
-	if w.form != "" && w.State == event.Safe {
-		form := safeForm{formKey(w.form), trace{Number: w.number, ID: w.Event.ID, Position: w.Position}}
-		o.store.Put(form.key, pack.Record(form.trace))
-		i, _ := slices.BinarySearchFunc(o.forms, form, safeForm.compare) // a backlog is safe after the live writes that follow it
-		o.forms = slices.Insert(o.forms, i, form)
-		if len(o.forms) > maxForms {
-			o.store.Delete(o.forms[0].key)
-			o.marks.remove(o.forms[0].key)
-			o.forms = o.forms[1:]
+// noteReleased stores the trace of the newest of some writes that are leaving. The newest write of all may not be durable
+// yet, and the next boot must not be linked to one that is gone.
+func (o *outbox) noteReleased(leaving []*pending) {
+	var newest *pending
+	for _, w := range leaving {
+		if w.number > o.released {
+			o.released = w.number
+			newest = w
 		}
-	} else if w.form != "" {
-		o.marks.remove(formKey(w.form))
 	}
-	o.store.Delete(w.key())
-	o.bytes -= w.size
-	o.waiting -= w.waiting
-	o.stampedBytes -= w.stampedBytes
-	delete(o.byID, w.Event.ID)
-	o.stopCopying(w.Event.ID)
-	delete(o.byForm, w.form)
+	if newest != nil {
+		o.store.Put(lastKey, pack.Record(trace{Number: newest.number, ID: newest.id}))
+	}
 }
 
 // stopCopying notes that a write is safe or refused, and so is no longer offered to other phones.
@@ -296,19 +256,39 @@ func (o *outbox) stopCopying(id event.ID) {
 }
 
 func (o *outbox) isLocal(id event.ID) bool {
-	return o.byID[id] != nil && o.byID[id].State == event.Local
+	return o.byID[id] != nil && o.byID[id].state == event.Local
 }
 
 // stamped is the positions of the writes that have a receipt.
 func (o *outbox) stamped() event.Spans { return o.writes.positions() }
 
-// Outbox is the phone's writes that are not yet safe, oldest first.
-func (p *Phone) Outbox() []Pending {
-	out := make([]Pending, 0, p.outbox.writes.len())
-	for w := range p.outbox.writes.all() {
-		one := w.Pending
-		one.Copied = p.mesh.Copied().Has(one.Event.ID)
-		out = append(out, one)
+// Outbox reads the phone's writes that are not yet safe, oldest first. It leaves out any that the disk cannot give, which
+// UnreadableWrites then counts.
+func (p *Phone) Outbox() []Pending { return p.readPending(slices.Collect(p.outbox.writes.all())) }
+
+// OutboxStates says how far each write of the outbox has got. It reads nothing from the disk.
+func (p *Phone) OutboxStates() map[event.ID]event.State {
+	states := map[event.ID]event.State{}
+	for _, w := range slices.AppendSeq(slices.Clone(p.outbox.suspended), p.outbox.writes.all()) {
+		states[w.id] = w.state
+	}
+	return states
+}
+
+// OwnWrite gives one write of the outbox. It reports false if that is not there, or cannot be read.
+func (p *Phone) OwnWrite(id event.ID) (event.Event, bool) { return p.outbox.eventOf(id) }
+
+// Refused is the part of the Outbox that a server has set aside.
+func (p *Phone) Refused() []Pending { return p.readPending(p.outbox.writes.refused()) }
+
+func (p *Phone) readPending(writes []*pending) []Pending {
+	out := make([]Pending, 0, len(writes))
+	for _, w := range writes {
+		if e, ok := p.readWrite(w); ok {
+			out = append(out, Pending{
+				Event: e, State: w.state, Position: w.position, Reason: w.reason, Copied: p.mesh.Copied().Has(w.id), Dismissed: w.dismissed,
+			})
+		}
 	}
 	return out
 }

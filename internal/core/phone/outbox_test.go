@@ -1,48 +1,102 @@
 package phone
 
 import (
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/diskstore"
 	"lifeboat/internal/storage/store/memstore"
+	"lifeboat/internal/storage/store/storetest"
 )
 
 var write = event.Event{Kind: "note", Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: []byte("{}")}
 
-func makeSafe(o *outbox, id event.ID) {
-	at := event.Position{Term: 1, Seq: 1}
-	o.byID[id].State, o.byID[id].Position = event.Stamped, at
-	o.release(event.Spans{at.Span()})
+func bootOutbox(t *testing.T, st store.Store, boot uint64) *outbox {
+	t.Helper()
+	o, err := openOutbox(st, event.ID{Phone: 1, Boot: boot, Counter: 1}, Config{Budget: DefaultBudget, LeaveUnreadableWrites: true})
+	storetest.Must(t, err)
+	return o
 }
 
-func TestAWriteThatIsSafeTwiceTakesOnePlaceAmongTheForms(t *testing.T) {
+// makeSafe gives a write the position with its own number, and releases it.
+func makeSafe(o *outbox, id event.ID) Notice {
+	w := o.byID[id]
+	o.setState(w, event.Stamped, event.Position{Term: event.NewTerm(2, 0), Seq: uint32(w.number)})
+	return o.release(event.Spans{w.position.Span()})[0]
+}
+
+func TestReceiptsOutliveABootAndGoWithTheirWrites(t *testing.T) {
 	st := memstore.New()
-	o := openOutbox(st, event.ID{Phone: 1, Boot: 1, Counter: 1})
-	w := o.byID[o.add(write, "form").ID]
-	makeSafe(o, w.Event.ID)
-	o.save(w) // as when a power cut undoes the delete
-	o = openOutbox(st, event.ID{Phone: 1, Boot: 2, Counter: 1})
-	if makeSafe(o, w.Event.ID); len(o.forms) != 1 {
-		t.Fatalf("one form is remembered %d times", len(o.forms))
+	o := bootOutbox(t, st, 1)
+	for range 10 {
+		o.add(write, "")
+	}
+	writes := slices.Collect(o.writes.all())
+	for term, stamped := range [][]*pending{writes[:8], writes[6:9]} { // two of them are stamped again
+		for i, w := range stamped {
+			o.setState(w, event.Stamped, event.Position{Term: event.Term(term + 1), Seq: uint32(i + 1)})
+		}
+		o.saveReceipt(stamped)
+	}
+	o = bootOutbox(t, st, 2)
+	want := event.Spans{{Term: 1, From: 1, To: 6}, {Term: 2, From: 1, To: 3}}
+	if !slices.Equal(o.stamped(), want) || len(o.queue) != 1 {
+		t.Fatalf("%v are stamped, and %d writes are local", o.stamped(), len(o.queue))
+	}
+	o.release(want)
+	for key := range st.List() {
+		if strings.HasPrefix(key, receiptPrefix) {
+			t.Errorf("the receipt %q is left", key)
+		}
+	}
+}
+
+func TestABacklogOfPhotosIsNotKeptInMemory(t *testing.T) {
+	const photos, size = 100, 300_000
+	st, err := diskstore.Open(t.TempDir(), diskstore.Options{NoSync: true})
+	storetest.Must(t, err)
+	defer st.Close()
+	live := func() int64 {
+		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := live()
+	for boot := range uint64(2) {
+		o := bootOutbox(t, st, 1+boot)
+		for range photos {
+			photo := write
+			photo.Body = make([]byte, size)
+			o.add(photo, "")
+			storetest.Must(t, st.Sync())
+		}
+		if held := live() - before; held > photos*size/4 || o.writes.len() != photos*int(1+boot) {
+			t.Errorf("%d photos take %d MB of memory", o.writes.len(), held/1e6)
+		}
 	}
 }
 
 func TestABootIsNotLinkedToAWriteThatThePowerCutTook(t *testing.T) {
 	st := memstore.New()
-	o := openOutbox(st, event.ID{Phone: 1, Boot: 1, Counter: 1})
+	o := bootOutbox(t, st, 1)
 	kept, taken := o.add(write, "").ID, o.add(write, "").ID
 	makeSafe(o, kept)
 	st.Delete(o.byID[taken].key())
-	if link := openOutbox(st, event.ID{Phone: 1, Boot: 2, Counter: 1}).link; link != kept {
+	if link := bootOutbox(t, st, 2).link; link != kept {
 		t.Fatalf("the link is to %s, and not %s", link, kept)
 	}
 }
 
 func TestABootRepeatsItsLinkUntilTheLastOnesWritesAreSafe(t *testing.T) {
 	st := memstore.New()
-	old := openOutbox(st, event.ID{Phone: 1, Boot: 1, Counter: 1}).add(write, "").ID
-	o := openOutbox(st, event.ID{Phone: 1, Boot: 2, Counter: 1})
-	nextLink := func() event.ID { return o.byID[o.add(write, "").ID].Event.After }
+	old := bootOutbox(t, st, 1).add(write, "").ID
+	o := bootOutbox(t, st, 2)
+	nextLink := func() event.ID { return o.byID[o.add(write, "").ID].cached.After }
 	if first, second := nextLink(), nextLink(); first != old || second != old {
 		t.Fatalf("the links are %s and %s, while %s is not safe", first, second, old)
 	}

@@ -14,12 +14,9 @@ const ownCopyShare = 4
 func (p *Phone) fill(outline run.Outline) (run.Run, error) {
 	bytes := 0
 	r, err := outline.Fill(p.outbox.next.Phone, func(id event.ID) (event.Event, bool) {
-		w := p.outbox.byID[id]
-		if w == nil {
-			return event.Event{}, false
-		}
-		bytes += len(w.Event.Body)
-		return w.Event, true
+		e, ok := p.outbox.eventOf(id)
+		bytes += len(e.Body)
+		return e, ok
 	})
 	if p.dutyBytes(event.Span{})+int64(bytes) > p.capacity()/ownCopyShare {
 		r = r.Only(run.Naming)

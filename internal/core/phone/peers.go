@@ -68,11 +68,7 @@ type meshed struct{ p *Phone }
 func (m meshed) Outbox() (all, large stretch.Ranges) { return m.p.outbox.ids, m.p.outbox.largeIDs }
 
 func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
-	w := m.p.outbox.byID[id]
-	if w == nil {
-		return event.Event{}, false
-	}
-	return w.Event, true
+	return m.p.outbox.eventOf(id)
 }
 
 func (m meshed) CarryLimit() int64 { return m.p.carryLimit() }

@@ -49,9 +49,8 @@ type Config struct {
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool
-	// FormsOutliveBoots says that the host may send a form again after a restart. A boot that cannot read all of its
-	// store then refuses those that may be in the rest.
-	FormsOutliveBoots bool
+	// FormsEndWithBoot says that the host never sends a form again after a restart, so that forms need not be stored.
+	FormsEndWithBoot bool
 	// CopiedWhileRunning says that the store is a copy, and that the boot which made it may be going on elsewhere.
 	CopiedWhileRunning bool
 	Zone               string // the phone's own time zone, which a site that has none takes
@@ -158,19 +157,15 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), runStore: runstore.Open(st), shares: share.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
-	p.outbox = openOutbox(st, next)
-	p.outbox.allowForUnread()
+	p.outbox, err = openOutbox(st, next, cfg)
+	if err != nil {
+		return nil, err
+	}
 	p.carried = carry.Open(st)
 	p.charts = openCharts(st)
 	p.remnants = openRemnants(st)
 	for _, err := range p.outbox.unread {
-		if !cfg.LeaveUnreadableWrites {
-			return nil, err
-		}
 		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
-	}
-	if cfg.FormsOutliveBoots {
-		p.outbox.marks = openMarks(p.outbox)
 	}
 	for _, line := range st.Damage() {
 		p.out.Warnings = append(p.out.Warnings, "this phone's store is damaged, so writes that no server had may be lost: "+line)
@@ -196,7 +191,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 // are read when they are wanted, and a server sends a checkpoint again. For the outbox, see Config.LeaveUnreadableWrites.
 func neededAtBoot(key string) bool {
 	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !carry.IsKey(key) &&
-		!strings.HasPrefix(key, outboxPrefix)
+		!strings.HasPrefix(key, outboxPrefix) && !strings.HasPrefix(key, receiptPrefix)
 }
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.
@@ -210,10 +205,13 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
-	if p.outbox.mayHide(w.Form) {
-		return event.ID{}, ErrFormUnread
+	notice, repeated, err := p.outbox.recorded(w.Form)
+	if err != nil {
+		return event.ID{}, err
 	}
-	notice := p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: w.Fields(), Body: w.Body}, w.Form)
+	if !repeated {
+		notice = p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: w.Fields(), Body: w.Body}, w.Form)
+	}
 	p.out.Notices = append(p.out.Notices, notice)
 	return notice.ID, nil
 }
@@ -237,7 +235,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.reportCarried()
 		p.report(now)
 		p.reportListening()
-		p.submit()
+		p.submit(now)
 		if len(p.out.Send) > 0 {
 			p.acknowledge()
 			p.returnEcho(now)

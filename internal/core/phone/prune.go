@@ -16,6 +16,7 @@ const (
 	dutyShare   = 90  // percent of the room for runs; the rest takes new writes and receipts without breaking custody
 	bytesInSeal = 350 // allowed for a run's seal and key
 	bytesInLine = 200 // allowed for each line of the roster
+	formsPart   = 4   // the list of forms takes no more than one part in so many of the budget, and beyond that passes it
 
 	pruneAgainAfter = time.Second
 )
@@ -33,7 +34,8 @@ type pruning struct {
 
 // capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
 func (p *Phone) capacity() int64 {
-	return p.cfg.Budget*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
+	forms := min(p.outbox.forms.bytes(), p.cfg.Budget/formsPart)
+	return p.cfg.Budget*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size())*bytesInLine - forms
 }
 
 // room is how many bytes of runs and shares fit now.

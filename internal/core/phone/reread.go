@@ -72,4 +72,5 @@ func (p *Phone) reread(now clock.Now) {
 		p.faults.recovered = true
 	}
 	p.faults.shareUnread = false
+	p.rereadWrites()
 }

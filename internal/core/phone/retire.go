@@ -34,7 +34,7 @@ func eraseAgain(st store.Store) (found bool) {
 func (p *Phone) retire(released event.Spans) {
 	held := p.runStore.Holdings().Index.Union(p.shares.Holdings().Spans())
 	archived := p.outbox.stamped().Intersect(p.roster.Archived())
-	unsafe := p.outbox.writes.len() - archived.Len() - len(p.outbox.dismissed()) + len(p.outbox.unread)
+	unsafe := p.outbox.writes.len() - archived.Len() - len(p.outbox.dismissed()) + p.outbox.unreadable()
 	unsafe += len(p.excluded().Marks) + len(p.carried.IDs())
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return

@@ -16,7 +16,7 @@ const (
 )
 
 // submit sends new writes, or says that they are waiting.
-func (p *Phone) submit() {
+func (p *Phone) submit(now clock.Now) {
 	l := p.link
 	o := p.outbox
 	if l.term == 0 || len(o.queue) == 0 {
@@ -28,7 +28,7 @@ func (p *Phone) submit() {
 	}
 	size := 0
 	for _, w := range o.queue[:min(len(o.queue), unaskedWrites)] {
-		size += len(w.Event.Body)
+		size += int(w.bodySize)
 	}
 	// A phone that held writes back in silence would be taken to have none, however long its receipts took.
 	if len(o.queue) > unaskedWrites || size > unaskedBytes || l.unanswered >= wire.MaxUnanswered {
@@ -37,7 +37,7 @@ func (p *Phone) submit() {
 		p.send(&wire.Waiting{})
 		return
 	}
-	p.send(p.batch(o.queue, wire.MaxBatch))
+	p.send(p.batch(now, slices.Clone(o.queue), wire.MaxBatch))
 }
 
 // recentWrites is the ages, in milliseconds, of the last few unsent writes that were made lately. Staff may still be
@@ -46,7 +46,7 @@ func (p *Phone) recentWrites(now clock.Now) (ages []int64) {
 	const few, lately = 4, 15_000
 	queue := p.outbox.queue
 	for _, w := range queue[max(0, len(queue)-few):] {
-		if age := p.SiteTime(now) - w.Event.Time; age >= 0 && age <= lately {
+		if age := p.SiteTime(now) - w.time; age >= 0 && age <= lately {
 			ages = append(ages, age)
 		}
 	}
@@ -73,7 +73,7 @@ func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 		return
 	}
 	due := p.storedOf(p.outbox.writes.due(m.Held, wire.MaxBatch+1)) // one more than a batch holds shows whether any are left
-	batch := p.batch(due, p.outbox.nextBatch(due))
+	batch := p.batch(now, due, p.outbox.nextBatch(due))
 	if p.link.term == 0 {
 		p.durability.unreceipted.asked(slices.DeleteFunc(due, func(w *pending) bool { return !w.sent }))
 	}
@@ -91,23 +91,31 @@ func (o *outbox) nextBatch(due []*pending) int {
 }
 
 // batch packs as many of the writes as one batch holds, and marks them sent. Those that are stamped already await no receipt.
-func (p *Phone) batch(due []*pending, most int) *wire.Submit {
+func (p *Phone) batch(now clock.Now, due []*pending, most int) *wire.Submit {
 	var events []event.Event
-	for size := 0; len(events) < min(len(due), most) && size < wire.MaxBatchBytes; {
-		w := due[len(events)]
+	for size := 0; len(due) > 0 && len(events) < most && size < wire.MaxBatchBytes; due = due[1:] {
+		w := due[0]
+		e, ok := p.readWrite(w)
+		if !ok {
+			most-- // it takes its place all the same, so that a later write still shows that there are more
+			continue
+		}
 		w.sent = true
 		w.tried = true
-		w.awaited = w.State == event.Local
+		w.awaited = w.state == event.Local
 		w.changed()
 		if w.awaited {
 			p.link.unanswered++
 		}
-		events = append(events, w.Event)
-		size += len(w.Event.Body)
+		events = append(events, e)
+		size += int(w.bodySize)
 	}
 	batch := wire.NewSubmit(events, p.shortcuts.effort())
-	batch.More = len(events) < len(due)
+	batch.More = len(due) > 0
 	p.outbox.dequeueSent()
+	if len(p.outbox.suspended) > 0 {
+		p.report(now) // first, or the server would take this batch to be all that the phone has
+	}
 	return batch
 }
 
@@ -124,7 +132,7 @@ func (o *outbox) unsend() {
 		w.sent = false
 		w.awaited = false
 		w.changed()
-		if w.State == event.Local {
+		if w.state == event.Local {
 			o.queue = append(o.queue, w)
 		}
 	}
@@ -137,40 +145,40 @@ func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
 	}
 	r = r.Only(run.Index)
 	entries, err := r.Open()
+	var moved []*pending
 	for i := range entries {
 		e := &entries[i]
 		w := p.outbox.byID[e.ID]
 		if w == nil || !w.sent || !receipt.Has(e.Position) {
 			continue
 		}
-		first := w.State == event.Local
-		w.State = event.Stamped
-		w.Position = e.Position
+		first := w.state == event.Local
+		if first || w.position != e.Position {
+			p.outbox.setState(w, event.Stamped, e.Position)
+			moved = append(moved, w)
+		}
 		p.answered(w)
 		if first {
 			p.out.Notices = append(p.out.Notices, w.notice())
 		}
 	}
+	p.outbox.saveReceipt(moved)
 	return err
 }
 
 func (p *Phone) onSetAside(m *wire.SetAside) {
 	if w := p.outbox.byID[event.ID{Phone: p.outbox.next.Phone, Boot: m.Boot, Counter: m.Counter}]; w != nil && w.sent && m.Reason != "" {
-		w.State = event.Refused
-		w.Reason = m.Reason
-		p.outbox.stopCopying(w.Event.ID)
+		p.outbox.refuse(w, m.Reason)
 		p.answered(w)
 		p.out.Notices = append(p.out.Notices, w.notice())
 	}
 }
 
 func (p *Phone) answered(w *pending) {
-	w.changed()
-	p.outbox.save(w)
-	if w.awaited {
-		w.awaited = false
+	if w.awaited && p.link != nil && p.link.welcomed {
 		p.link.unanswered--
 	}
+	w.awaited = false
 }
 
 func (p *Phone) onSafe(m *wire.Safe) {

@@ -52,7 +52,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	l := p.link
 	m := &wire.Report{
 		Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now),
-		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.faults.recovered, Unreadable: len(p.outbox.unread),
+		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.faults.recovered, Unreadable: p.outbox.unreadable(),
 	}
 	p.faults.recovered = false
 	p.pruning.toldFree = m.Free

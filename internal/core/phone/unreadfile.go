@@ -23,15 +23,6 @@ func (o *outbox) allowForUnread() {
 	}
 }
 
-// mayHide reports whether a form is out of sight, and may have been recorded.
-func (o *outbox) mayHide(form string) bool {
-	if form == "" || len(o.unread) == 0 {
-		return false
-	}
-	_, found := o.recorded(form)
-	return !found && o.marks.mayHave(formKey(form))
-}
-
 // bootsKey has what a start with such a part would otherwise not know. See Vital.
 const bootsKey = "pb"
 
@@ -45,8 +36,11 @@ type latestBoots struct {
 
 // Vital reports whether a record is one that a store should give even when the part that has it cannot be read.
 func Vital(key string) bool {
-	return key == bootsKey || key == lastKey || strings.HasPrefix(key, marksPrefix)
+	return key == bootsKey || key == lastKey || key == formCountKey || Spillable(key) || strings.HasPrefix(key, oldMarksPrefix)
 }
+
+// Spillable picks the vital records whose number has no bound.
+func Spillable(key string) bool { return strings.HasPrefix(key, formBlockPrefix) }
 
 // recallBoots makes up for what cannot be read. Without it the phone would pass for a restored copy of itself, and its
 // new writes would not follow those that are out of sight. They are linked to the very end of the last boot that wrote.

@@ -28,7 +28,7 @@ func (p *Phone) resumeUnreceipted(again bool) {
 	for w := range o.writes.all() {
 		w.sent = true
 		w.changed()
-		if w.Event.ID == u.taken {
+		if w.id == u.taken {
 			break
 		}
 	}
@@ -39,6 +39,6 @@ func (p *Phone) resumeUnreceipted(again bool) {
 func (u *unreceipted) asked(batch []*pending) {
 	u.taken = u.sent
 	if len(batch) > 0 {
-		u.sent = batch[len(batch)-1].Event.ID
+		u.sent = batch[len(batch)-1].id
 	}
 }

@@ -47,14 +47,14 @@ func (s *section) count() *tally {
 	var t tally
 	var positions []event.Span
 	for _, w := range s.writes {
-		switch w.State {
+		switch w.state {
 		case event.Local:
 			t.local++
 			t.unsentLocal = t.unsentLocal || !w.sent
 		case event.Stamped:
 			t.stamped++
 			t.unsentStamped = t.unsentStamped || !w.sent
-			positions = append(positions, w.Position.Span())
+			positions = append(positions, w.position.Span())
 		default:
 			t.refused++
 		}
@@ -123,11 +123,21 @@ func (l *writeList) due(held event.Spans, most int) (due []*pending) {
 		if len(due) == most {
 			break
 		}
-		if !w.sent && w.State != event.Refused && (w.State != event.Stamped || !held.Has(w.Position)) {
+		if !w.sent && w.state != event.Refused && (w.state != event.Stamped || !held.Has(w.position)) {
 			due = append(due, w)
 		}
 	}
 	return due
+}
+
+// refused is the writes that a server has set aside.
+func (l *writeList) refused() (writes []*pending) {
+	for w := range l.within(func(s *section) bool { return s.count().refused > 0 }) {
+		if w.state == event.Refused {
+			writes = append(writes, w)
+		}
+	}
+	return writes
 }
 
 func (l *writeList) remove(w *pending) {
@@ -143,7 +153,7 @@ func (l *writeList) take(positions event.Spans) (taken []*pending) {
 		}
 		s.tallied = false
 		s.writes = slices.DeleteFunc(s.writes, func(w *pending) bool {
-			goes := w.State == event.Stamped && positions.Has(w.Position)
+			goes := w.state == event.Stamped && positions.Has(w.position)
 			if goes {
 				taken = append(taken, w)
 			}

@@ -18,26 +18,26 @@ func TestAWriteListAnswersAsAPlainSearchWould(t *testing.T) {
 	}
 	for round := range 200 {
 		for range r.IntN(sectionSize / 8) {
-			w := &pending{Pending: Pending{State: event.Local}, number: uint64(round*sectionSize/8 + len(plain))}
+			w := &pending{state: event.Local, number: uint64(round*sectionSize/8 + len(plain))}
 			list.add(w)
 			plain = append(plain, w)
 		}
 		from, state, sent := r.IntN(len(plain)+1), []event.State{event.Stamped, event.Stamped, event.Refused}[r.IntN(3)], r.IntN(2) == 0
 		for _, w := range plain[from:min(len(plain), from+r.IntN(2*sectionSize))] {
-			w.State, w.sent, w.Position = state, sent, event.Position{Term: 1, Seq: 1 + uint32(w.number%(8*sectionSize))}
+			w.state, w.sent, w.position = state, sent, event.Position{Term: 1, Seq: 1 + uint32(w.number%(8*sectionSize))}
 			w.changed()
 		}
 		held, safe := someSpan(), someSpan()
 		var due, taken []*pending
 		var positions []event.Span
 		for _, w := range plain {
-			if !w.sent && (w.State == event.Local || w.State == event.Stamped && !held.Has(w.Position)) && len(due) < 1500 {
+			if !w.sent && (w.state == event.Local || w.state == event.Stamped && !held.Has(w.position)) && len(due) < 1500 {
 				due = append(due, w)
 			}
-			if w.State == event.Stamped {
-				positions = append(positions, w.Position.Span())
+			if w.state == event.Stamped {
+				positions = append(positions, w.position.Span())
 			}
-			if w.State == event.Stamped && safe.Has(w.Position) && round%10 == 0 {
+			if w.state == event.Stamped && safe.Has(w.position) && round%10 == 0 {
 				taken = append(taken, w)
 			}
 		}

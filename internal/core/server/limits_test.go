@@ -18,10 +18,10 @@ func note(form string) event.Write {
 	return event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: []byte(`{}`), Form: form}
 }
 
-func TestAFormIsRecognisedFor512Forms(t *testing.T) {
+func TestAFormIsRecognisedAfterThousandsOfOthers(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	var ids []event.ID
-	for n := range 512 {
+	for n := range 3000 {
 		ids = append(ids, must(s.phones[0].Write(s.now, note(fmt.Sprint(n)))))
 	}
 	s.run(10 * time.Second)

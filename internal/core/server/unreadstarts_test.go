@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/memstore"
@@ -46,7 +44,7 @@ func (partlyRead) Damage() []string { return []string{store.UnreadPart} }
 // startFirstOn starts the first phone again, out of range.
 func (s *site) startFirstOn(disk store.Store) *phone.Phone {
 	s.unplug(s.phones[0])
-	s.phones[0] = must(phone.Open(disk, phone.Config{LeaveUnreadableWrites: true, FormsOutliveBoots: true, Random: s.random}))
+	s.phones[0] = must(phone.Open(disk, phone.Config{LeaveUnreadableWrites: true, Random: s.random}))
 	return s.phones[0]
 }
 
@@ -65,7 +63,7 @@ func doseOnForm(form any) event.Write {
 
 func TestAFormWhoseTraceCannotBeReadCountsOnce(t *testing.T) {
 	s := newSite(t, server.Config{})
-	disk := s.enrolOnDisks(4, phone.Config{FormsOutliveBoots: true})[0]
+	disk := s.enrolOnDisks(4, phone.Config{})[0]
 	ids := map[string]event.ID{"in sight": must(s.phones[0].Write(s.now, doseOnForm("in sight")))}
 	s.syncAll()
 	then := disk.Clone()
@@ -78,7 +76,7 @@ func TestAFormWhoseTraceCannotBeReadCountsOnce(t *testing.T) {
 		p := s.startFirstOn(readUpTo(then, disk))
 		for form, first := range ids {
 			again, err := p.Write(s.now, doseOnForm(form))
-			if form == "in sight" && again != first || form != "in sight" && !errors.Is(err, phone.ErrFormUnread) {
+			if safe := form == "in sight" || form == "safe"; safe && again != first || !safe && !errors.Is(err, phone.ErrFormUnread) {
 				t.Errorf("the form %q is recorded as %s, and again gives %s, %v", form, first, again, err)
 			}
 		}
@@ -120,7 +118,7 @@ func (s *site) expectFormsUnread(name string, from, to int) {
 
 func TestAPhoneWithAnUnreadBacklogRecordsNoneOfItTwiceAndTakesNewForms(t *testing.T) {
 	s := newSite(t, server.Config{})
-	disk := s.enrolOnDisks(1, phone.Config{FormsOutliveBoots: true})[0]
+	disk := s.enrolOnDisks(1, phone.Config{})[0]
 	then := disk.Clone()
 	s.writeForms("backlog", 4000)
 	for start := range 2 {
@@ -130,54 +128,18 @@ func TestAPhoneWithAnUnreadBacklogRecordsNoneOfItTwiceAndTakesNewForms(t *testin
 	}
 }
 
-func vitalBytes(disk store.Store) (bytes int) {
-	for key, size := range disk.List() {
-		if phone.Vital(key) {
-			bytes += size
-		}
-	}
-	return bytes
-}
-
-func TestTheMarksOfABacklogGoWithIt(t *testing.T) {
-	const remembered, most = 512, 3000
-	s := newSite(t, server.Config{})
-	disk := s.enrolOnDisks(4, phone.Config{FormsOutliveBoots: true})[0]
-	then := disk.Clone()
-	s.writeForms("backlog", 3500)
-	s.run(time.Minute)
-	s.expectAllSafe()
-	if bytes := vitalBytes(disk); bytes > most {
-		t.Errorf("%d bytes are vital", bytes)
-	}
-	s.startFirstOn(readUpTo(then, disk))
-	s.expectFormsUnread("backlog", 3500-remembered, 3500)
-	s.writeForms("new", 100)
-}
-
-func TestMarksDoNotPileUpWhileAFileStaysUnread(t *testing.T) {
-	s := newSite(t, server.Config{})
-	disk := s.enrolOnDisks(4, phone.Config{FormsOutliveBoots: true})[0]
-	bad := partlyRead{disk.Clone(), disk}
-	var first int
-	for start := range 4 {
-		s.connect(s.startFirstOn(bad))
-		s.writeForms(fmt.Sprint("start ", start, ":"), 600)
-		s.run(10 * time.Second)
-		s.expectAllSafe()
-		first = cmp.Or(first, vitalBytes(disk))
-	}
-	if last := vitalBytes(disk); last > first+100 { // the list of starts is longer
-		t.Errorf("%d bytes were vital, and now %d", first, last)
-	}
-}
-
-// upgradedWithAForm has an earlier release, which made no marks, take a form. It gives the disk from before that too.
+// upgradedWithAForm has an earlier release, which kept no list of forms, take a form. It gives the disk from before that too.
 func upgradedWithAForm(t *testing.T) (s *site, then, disk *memstore.Store) {
 	s = newSite(t, server.Config{})
 	disk = s.enrolOnDisks(1, phone.Config{})[0]
 	then = disk.Clone()
 	s.writeForms("old", 1)
+	for key := range disk.List() {
+		if phone.Spillable(key) || key == "pn" { // the list of forms, and its length
+			disk.Delete(key)
+			then.Delete(key)
+		}
+	}
 	return s, then, disk
 }
 
@@ -197,12 +159,6 @@ func TestAPhoneThatIsUpgradedWithAnUnreadFileTakesFormsOnceThatIsMovedAway(t *te
 	s.expectFormsUnread("new", 0, 1)
 	s.startFirstOn(then)
 	s.writeForms("new", 1)
-}
-
-func TestAPhoneThatIsUpgradedWithAnUnreadFileTakesNewForms(t *testing.T) {
-	s, then, disk := upgradedWithAForm(t)
-	_, err := s.startFirstOn(readUpTo(then, disk)).Write(s.now, doseOnForm("new"))
-	knownbug.Expect(t, "N354", err == nil, "%v", err)
 }
 
 func TestStartsInARowWithReadErrorsDoNotMakeAPhoneACopy(t *testing.T) {

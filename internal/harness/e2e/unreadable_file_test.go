@@ -76,7 +76,7 @@ func TestAFormInAFileThatGivesReadErrorsIsNotRecordedAgain(t *testing.T) {
 
 	amal = site.runPhone("amal")
 	amal.input(fmt.Sprintf(dose, "first"))
-	awaitAll("refused", amal)
+	awaitAll("safe", amal) // as the first write, which the count at the end shows
 	amal.stop()
 	amal = site.runPhone("amal")
 	amal.input(fmt.Sprintf(dose, "second"))

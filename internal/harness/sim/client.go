@@ -118,6 +118,9 @@ func (c *client) act() {
 			c.hangUp()
 			return
 		}
+		if len(out.Warnings) > 0 { // it may have found that a write of its outbox is damaged
+			c.noteOutbox()
+		}
 		c.tell(out.Notices, k, wards)
 		c.actOnPeers(out.Peers)
 		for _, data := range out.Send {
@@ -162,9 +165,5 @@ func (c *client) tell(notices []phone.Notice, k *link, wards check.Wards) {
 }
 
 func (c *client) noteOutbox() {
-	queued := map[event.ID]event.State{}
-	for _, pending := range c.engine.Outbox() {
-		queued[pending.Event.ID] = pending.State
-	}
-	c.disk.truth.Outbox(queued)
+	c.disk.truth.Outbox(c.engine.OutboxStates())
 }

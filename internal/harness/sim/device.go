@@ -200,8 +200,8 @@ func (d *device) write(content event.Write) {
 		return
 	}
 	w.record.Fail(err)
-	if outbox := d.app.engine.Outbox(); err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {
-		stored := outbox[len(outbox)-1].Event
+	if err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {
+		stored, _ := d.app.engine.OwnWrite(id)
 		w.record.Wrote(d.disk.truth, content.Form, event.Event{
 			ID: id, After: stored.After, Time: d.app.engine.SiteTime(w.clock(d.offset)), Seen: stored.Seen,
 			Kind: content.Kind, Entities: content.Entities, Body: content.Body,

@@ -64,7 +64,7 @@ var mutants = []struct {
 		{"core/order/walk.go", "moves: w.moves,", "moves: nil,"},
 	}},
 	{"6 a boot is not linked to writes that have no receipt", check.ErrReordered, []edit{
-		{"core/phone/outbox.go", "w.number > o.last.Number {", "w.number > o.last.Number {\nif w.tried && w.State == event.Local {\no.last.Number = w.number\nreturn\n}"},
+		{"core/phone/outbox.go", "w.number > o.last.Number {", "w.number > o.last.Number {\nif w.tried && w.state == event.Local {\no.last.Number = w.number\nreturn\n}"},
 	}},
 	{"6 an entry whose place is not known is listed", check.ErrReordered, []edit{
 		{"core/order/walk.go", "unplaced(lines),", "unplaced(lines[:0]),"},

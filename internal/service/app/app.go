@@ -84,7 +84,7 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare})
+	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{FormsEndWithBoot: true, Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare})
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ package bundle
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lifeboat/internal/core/phone"
@@ -70,6 +71,9 @@ func Of(p *phone.Phone) Bundle {
 		} else {
 			b.Outbox = append(b.Outbox, w.Event)
 		}
+	}
+	if n := p.UnreadableWrites(); n > 0 {
+		b.Damage = append(b.Damage, fmt.Sprintf("%d writes of the outbox cannot be read", n))
 	}
 	return b
 }

@@ -17,6 +17,8 @@ import (
 func Open(dir string, options Options) (*Store, error) {
 	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}}
 	s.index = index{places: map[string]place{}, newest: newest{}, revertible: options.Revertible, vital: vital{}, isVital: options.Vital}
+	s.index.spillable = options.Spillable
+	s.index.spilledSums = map[string]uint32{}
 	s.whole = options.Whole
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)

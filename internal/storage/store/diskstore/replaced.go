@@ -62,6 +62,9 @@ func (s *Store) hideUncovered(m manifest, unread bool) {
 
 // notePut takes the checksum of a key's durable value, and whether that has just replaced another.
 func (x *index) notePut(key string, sum uint32, replaces bool) {
+	if x.spillable != nil && x.spillable(key) {
+		return // its newest value is known in full, and such keys are too many to list
+	}
 	_, listed := x.newest[hashOf(key)]
 	if listed || replaces && (x.revertible == nil || !x.revertible(key)) {
 		x.newest[hashOf(key)] = sum

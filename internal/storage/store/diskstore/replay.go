@@ -61,8 +61,9 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 		holed = holed || l.number < s.number
 	}
 	s.hideDamaged()
+	spilled := s.readSpilled()
 	if holed || unread {
-		s.restoreVital(m)
+		s.restoreVital(m, spilled)
 		s.hideUncovered(m, unread)
 	}
 	return unproven, nil

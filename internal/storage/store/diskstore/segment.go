@@ -81,10 +81,13 @@ type index struct {
 	size     int64
 	live     int64
 
-	newest     newest
-	revertible func(key string) bool // as in Options
-	vital      vital
-	isVital    func(key string) bool // likewise
+	newest      newest
+	revertible  func(key string) bool // as in Options
+	vital       vital
+	isVital     func(key string) bool // likewise
+	spillable   func(key string) bool // likewise
+	spilled     int64                 // the sound bytes of the file of spilled values
+	spilledSums map[string]uint32     // the checksum of each key's last value there
 }
 
 // apply takes note of a record that is durable at offset off of a segment.

@@ -25,7 +25,7 @@ func (s *Store) Size() (now, peak int64) {
 }
 
 func (s *Store) size() int64 {
-	return s.index.size + manifestSize(len(s.index.segments)) + s.index.newest.size() + s.index.vital.size()
+	return s.index.size + manifestSize(len(s.index.segments)) + s.index.newest.size() + s.index.vital.size() + s.index.spilled
 }
 
 func (s *Store) segmentSize() int64 {
@@ -43,7 +43,9 @@ func (s *Store) over(adding int64) bool {
 }
 
 // excess is the live bytes beyond those that the budget is for, as when a phone's outbox has passed it.
-func (s *Store) excess() int64 { return max(0, s.index.live-s.budget.Load()*livePercent/100) }
+func (s *Store) excess() int64 {
+	return max(0, s.index.live+s.index.spilled-s.budget.Load()*livePercent/100)
+}
 
 // makeRoom compacts until a write fits the budget and any excess, without which each sync of an overfull store would
 // copy most of its log. It has work only if writes have outrun tidy.

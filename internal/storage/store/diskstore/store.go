@@ -29,6 +29,8 @@ type Options struct {
 	Revertible func(key string) bool
 	// Vital, if it is set, picks a few keys whose values, of up to 255 bytes, are given even if their part of the log is not.
 	Vital func(key string) bool
+	// Spillable, if it is set, picks those of the vital keys that may be many. One that is deleted may come back at the next Open.
+	Spillable func(key string) bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
 	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"testing"
 
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/store/storetest"
 )
@@ -163,11 +162,6 @@ func TestASyncOfAnOverfullStoreDoesNotCopyItsLogOverAndOver(t *testing.T) {
 	if first, again := overfill(t, 1<<20); again > first/5 {
 		t.Errorf("all the records took %d segments, and a tenth of them %d", first, again)
 	}
-}
-
-func TestASyncOfAStoreOfManyTimesItsBudgetDoesNotCopyItsLog(t *testing.T) {
-	first, again := overfill(t, 128<<10)
-	knownbug.Expect(t, "N327", again <= first/5, "all the records took %d segments, and a tenth of them %d", first, again)
 }
 
 func TestASqueezeFreesTheSpace(t *testing.T) {

@@ -85,6 +85,7 @@ func (s *Store) write(records []record) (int, error) {
 		return 0, err
 	}
 	s.commit(seg, batch)
+	s.spill()
 	_ = s.folder.overwrite(manifestName, encodeManifest(&s.index), true) // the records are durable even if this fails
 	return len(taken), nil
 }

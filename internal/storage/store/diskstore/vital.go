@@ -2,10 +2,11 @@ package diskstore
 
 import (
 	"hash/crc32"
+	"maps"
 	"math"
 )
 
-// vital is the newest durable value of each key that Options.Vital picks. The manifest has a copy, so that such a value
+// vital is the newest durable value of each key that Options.Vital picks, unless it has been spilled. The manifest has a copy, so that such a value
 // outlives the part of the log that it is in.
 type vital map[string][]byte
 
@@ -52,14 +53,18 @@ func (x *index) noteVital(r record) {
 		return
 	}
 	delete(x.vital, r.key)
+	if sum, spilled := x.spilledSums[r.key]; spilled && sum == crc32.Checksum(r.value, castagnoli) {
+		return // compaction has only moved it
+	}
 	if r.kind == kindPut && len(r.value) <= math.MaxUint8 {
 		x.vital[r.key] = append([]byte(nil), r.value...)
 	}
 }
 
-// restoreVital puts back those of the manifest's values that the log has lost, or cannot give just now.
-func (s *Store) restoreVital(m manifest) {
-	for key, value := range m.vital {
+// restoreVital puts back those of the spilled values, and of the manifest's newer ones, that the log has lost, or cannot give just now.
+func (s *Store) restoreVital(m manifest, values vital) {
+	maps.Copy(values, m.vital)
+	for key, value := range values {
 		at, held := s.index.places[key]
 		if held && (at.sum == crc32.Checksum(value, castagnoli) || m.isBefore(at)) {
 			continue
