@@ -1,6 +1,6 @@
 # K31. Very long charts could not be read or exported
 
-**Found in** the project's own records. **Ending:** fixed, but for two cases that get a clear refusal.
+**Found in** the project's own records. **Ending:** fixed.
 
 | What failed | Now |
 | --- | --- |
@@ -12,14 +12,11 @@
 the whole fold in memory. But merges, splits and corrections are among what an abridged fold keeps, so it can say whose each old note is, and whether it is struck.
 
 **Two more.** A chart to which a snapshot lent entries got 507, and for good if its old pages were lost. They are now put back into the second reading:
-`TestAHugeChartHasWhatASnapshotLendsIt`. More than twelve chains of 28 MiB had no room for a page each. Each now keeps a share of the room, and is read once for
+`TestAHugeChartHasWhatASnapshotLendsIt`. More than twelve chains of 28 MiB had no room for a page each. Each then kept a share of the room, and was read once for
 each share: `TestAChartOfManyLongWristbandsCanBeReadWhole`.
 
-**What still gets 507.** A chart of so many such chains that one would be read over eight times, as at about fifty of 28 MiB. Without that bound the work
-grows with the square of their number, while the request holds all the memory of exports. `TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole` is expected to fail.
-And a chart of over 288 MiB while a rebuild holds back some of its entries, which passes: only entries that are kept can be told to be in doubt.
-We tried sending it all the same. Its timeline then had the entry that was held back, in a place that may be wrong, while its standing said that it was held back.
-A fix needs the ledger to tell the second reading what is in doubt, and the count of records to follow. That was not built.
-`TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack` is expected to fail. It demands that `?last` answers meanwhile, and that the whole chart comes once the rebuild ends.
+**The last two.** That work grew with the square of the number of chains, so about fifty were refused. They are now merged by halves through encrypted temporary files, with at most
+twelve open at once: `TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole`. A long chart was also refused while a rebuild held back some of its entries, since the second reading could not tell which.
+The ledger now gives it the test that the first reading used: `TestAHugeChartCanBeReadWholeWhileARebuildHoldsSomeOfItBack`.
 
-**Cost.** Such a chart is read three times, once to count it, and up to seventeen if it has over twelve long chains. None for other charts.
+**Cost.** Such a chart is read three times, once to count it. With over twelve long chains it also takes room on the disk. None for other charts.

@@ -1,6 +1,7 @@
 # N393, N394. Returns and paperwork were told apart wrongly
 
-**Found by** an independent tester (a model), who tried the fixes of N390 and N392. **Mended in part.** What is left of both is open.
+**Found by** an independent tester (a model), who tried the fixes of N390 and N392. **Ended** by [named stays](../named-stays.md), which replaced the rules and tests below.
+A return is in a new stay or under To sort. Paperwork that names its stay brings nobody back. Paperwork that names none can still put a patient under To sort, where one press takes them off.
 
 **The cause behind both.** Whether a record is of a new stay is inferred from times that staff may leave out. Each rule that was added for one order of typing has been wrong for another,
 and many true stories give the same records as their opposites.
@@ -16,7 +17,7 @@ and many true stories give the same records as their opposites.
 
 The last two, and many like them, are raised by `overruled.go`. It looks only at a patient who is said to have left, and changes no stay, order or count. So it can hide nobody.
 
-**Still open.** A return that is only an arrival, with no triage or order after it: a move with no time before the old discharge is first typed, or one that is dated before a forgotten discharge.
+**Left in 0.6.0.** A return that is only an arrival, with no triage or order after it: a move with no time before the old discharge is first typed, or one that is dated before a forgotten discharge.
 So too a registration in those places, if the last stay had none, though one with no time is raised from six hours after the discharge. These are the very records of common paperwork, so raising them would put
 each such patient who has left back on a board. A triage alone, on the chart of a patient who has left, is not raised either.
 
@@ -25,7 +26,7 @@ each such patient who has left back on a board. A triage alone, on the chart of 
 A slip from the last stay is merged and then a triage is typed, where the discharge has no time or the slip's reading is struck. That now raises `stay`, where it was silent.
 A move from paper with no time, and then the discharge again with its true one, raises `place`. A discharge with no time settles each.
 
-**Still open.** The patient is on the board until then. A real return gives the same records, and the one attempt to take them off hid a red patient (N390).
+**Left in 0.6.0.** The patient is on the board until then. A real return gives the same records, and the one attempt to take them off hid a red patient (N390).
 
 ## Measured
 

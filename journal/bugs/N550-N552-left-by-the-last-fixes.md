@@ -1,6 +1,6 @@
 # N550 to N552. What the fixes of doses, routes and the report left
 
-**Found by** two independent testers (models), who tried those fixes. N552 is **open**, and its test is expected to fail.
+**Found by** two independent testers (models), who tried those fixes. N552 is **fixed**: the report lists each unregistered stay, and the older rule is gone.
 
 | Id | It shows | Cause | Tried |
 | --- | --- | --- | --- |

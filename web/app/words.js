@@ -63,6 +63,12 @@ export const standingAlerts = (alerts) => alerts.filter((alert) => !alert.acknow
 /** @param {Alert} alert */
 export const alertText = ({ text, remedy }) => (remedy ? `${text} ${remedy}` : text);
 
+/**
+ * Whether an alert stands for a card under To sort, where it is settled.
+ * @param {Alert} alert
+ */
+export const isToSort = ({ kind, remedy }) => kind === "stay" && remedy !== undefined;
+
 /** @param {string} ward */
 export const wardName = (ward) => (/^(\d+|\w)$/.test(ward) ? `Ward ${ward}` : ward);
 

@@ -139,7 +139,7 @@ test("a shift on the ward", async (t) => {
     await b.openChart("P-1");
     await b.press("Vitals");
     await b.page.getByText("Done earlier, or by someone else").click();
-    await b.fill({ "Breaths a minute": "22", When: "2020-03-01T02:56" });
+    await b.fill({ "Last stay's paperwork": true, "Breaths a minute": "22", When: "2020-03-01T02:56" });
     await b.press("Record");
     await b.sees("; resp 22 (1 Mar 2020 02:56)");
     await b.sees("1 Mar 2020 02:56 (written ");

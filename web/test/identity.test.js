@@ -80,7 +80,7 @@ test("patients and bags are never mixed up", async (t) => {
     await a.page.getByText("Done earlier, or by someone else").click();
     await a.fill({ Wristband: "p 5", Name: "Imani", When: "2020-03-01T02:56" });
     await a.press("Record");
-    await a.sees("if it is dated after they left, and may do so anyway if their discharge has no When");
+    await a.sees("For the last stay's paperwork, open their chart");
     await a.fill({ When: "" });
     await a.press("Record");
     await a.sees("This admits them again.");

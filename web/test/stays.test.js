@@ -58,14 +58,17 @@ test("stays, deaths and lists", async (t) => {
     await a.record("Give", {}, "This dose is early.");
   });
 
-  await t.test("a dead patient's summary has each drug once, nothing due, and how bad an allergy is", async () => {
-    await a.record("Allergy", { "Allergic to": "latex", Severe: true });
-    await a.record("Discharge", { Died: true });
-    await a.press("Summary");
-    await a.sees("Allergic to latex (severe)");
-    await a.sees("2 doses here");
-    assert.doesNotMatch(await shown(a), /next due/);
-  });
+  await t.test(
+    "a dead patient's summary has only that stay's doses, nothing due, and how bad an allergy is",
+    async () => {
+      await a.record("Allergy", { "Allergic to": "latex", Severe: true });
+      await a.record("Discharge", { Died: true });
+      await a.press("Summary");
+      await a.sees("Allergic to latex (severe)");
+      await a.sees("Given: Morphine sulfate 4 mg");
+      assert.doesNotMatch(await shown(a), /next due|doses here|Morphine 5 mg/);
+    },
+  );
 
   await t.test("going back to Find shows the name and the place as they are now", async () => {
     await a.openChart("P-1");

@@ -61,7 +61,6 @@ var Remedies = map[string]string{
 	AlertHolder: "Record where the unit is to settle it.",
 	AlertOrder:  "Take the vitals again to settle it.",
 
-	AlertStay:     "Say which stay it belongs to, under To sort.",
 	AlertPlanned:  "Record it again when it happens, or correct it.",
 	AlertReceipt:  "Read its label, and receive it again to settle it.",
 	AlertIdentity: "Split the chart, or say that it is one person, to settle it.",

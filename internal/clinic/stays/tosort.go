@@ -54,7 +54,9 @@ func (c *Chart) ToSort(in *record.Inbox, say func(*record.Record) string) []ToSo
 	}
 	item.Text = words.Joined(". ", lines...) + "."
 	// The alert names only the first few, so an acknowledgement of it may not have known of the rest.
-	in.Raise(record.AlertStay, headline, named, say).Acknowledged = false
+	alert := in.Raise(record.AlertStay, headline, named, say)
+	alert.Acknowledged = false
+	alert.Remedy = "Say which stay it belongs to, under To sort."
 	return []ToSort{item}
 }
 

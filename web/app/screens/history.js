@@ -6,7 +6,7 @@ import { decideButton } from "../forms/decision.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { stateTag } from "../standing.js";
-import { alertText, dotted, standingAlerts, when } from "../words.js";
+import { alertText, dotted, isToSort, standingAlerts, when } from "../words.js";
 /** @import { Chart, Line, Page } from "../types.js" */
 
 /** How many records a chart shows at first, and how many more each time it is asked. */
@@ -23,7 +23,7 @@ export function caveats(page) {
   const alerts = standingAlerts(page.alerts);
   // Two people on one chart have a card of their own, which good news above it would weaken.
   const mixed = alerts.some((alert) => alert.kind === "identity");
-  const conflicts = alerts.filter((alert) => !["late", "identity", "stay"].includes(alert.kind));
+  const conflicts = alerts.filter((alert) => alert.kind !== "late" && alert.kind !== "identity" && !isToSort(alert));
   const late = alerts.filter((alert) => alert.kind === "late");
   const more = late.length - lateAtATime;
   return [

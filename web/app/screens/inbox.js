@@ -7,7 +7,7 @@ import { open, refresh } from "../navigation.js";
 import { button, empty } from "../parts.js";
 import { record } from "../record.js";
 import { steady } from "../steady.js";
-import { alertText, reason, when } from "../words.js";
+import { alertText, isToSort, reason, when } from "../words.js";
 import { unitScreen } from "./blood.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
@@ -45,7 +45,7 @@ function card(notice) {
       button("Open chart", () => open(screen(entity.key))),
       alert?.hazard
         ? decideButton(alert)
-        : alert?.kind !== "stay" && button("Acknowledge", () => acknowledge(notice, form)),
+        : !(alert && isToSort(alert)) && button("Acknowledge", () => acknowledge(notice, form)),
     ),
   );
 }

@@ -69,7 +69,7 @@ function identity(paper) {
     ),
     line(dotted(triage.category && `Triage ${triage.category}${triage.disputed ? " (disputed)" : ""}`, group)),
     listed.length > 0
-      ? h("p", { class: "allergies" }, `Allergic to ${listed.join(", ")}`)
+      ? h("p", { class: "allergies" }, `Allergic to ${distinct(listed).join(", ")}`)
       : line(paper.no_known_allergies ? "No known drug allergies." : "No allergy is recorded. Ask the patient."),
   );
 }
