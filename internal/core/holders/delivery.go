@@ -116,6 +116,9 @@ func (b *Books) Note(e *event.Event, outcome Outcome) {
 	switch outcome {
 	case ForReview:
 		b.forReview.Add(e.ID)
+		if !b.trusts(e.ID.Phone) {
+			b.ofRevoked.Add(e.ID)
+		}
 	case Filling:
 		b.filling.Add(e.ID)
 		fallthrough

@@ -44,6 +44,7 @@ type Books struct {
 
 	placed    placed
 	forReview stretch.Ranges // the server has stored these for review
+	ofRevoked stretch.Ranges // and these of them because their authors were revoked
 	filling   stretch.Ranges // these have come, and are on their way into holes
 
 	releasedAt time.Duration
@@ -117,6 +118,26 @@ func (b *Books) Reset(c *clients.Session) {
 	if h := b.find(c.Client); h != nil && h.ask != nil && h.ask.From == c {
 		h.ask = nil
 	}
+}
+
+// RosterChanged has holders owe again the writes of any author whose revocation has been undone. Those were held for review,
+// and the standing no longer names their author as an exception.
+func (b *Books) RosterChanged() {
+	reinstated := slices.DeleteFunc(slices.Clone(b.ofRevoked), func(r stretch.Range) bool { return !b.trusts(r.Phone) })
+	if len(reinstated) == 0 {
+		return
+	}
+	b.ofRevoked = b.ofRevoked.Minus(reinstated)
+	b.forReview = b.forReview.Minus(reinstated)
+	b.stale = true
+	for _, h := range b.holders {
+		h.client.Owes = len(b.owed(h)) > 0
+	}
+}
+
+func (b *Books) trusts(author event.PhoneID) bool {
+	member, listed := b.history.Roster.Member(author)
+	return listed && !member.Revoked
 }
 
 func (b *Books) forget(client *clients.Client) {

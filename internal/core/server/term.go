@@ -143,6 +143,7 @@ func (s *Server) rosterChanged() {
 		s.rebuild.salvager.VoidChanged()
 	}
 	s.history.NoteRoster()
+	s.writes.holders.RosterChanged()
 	s.checkpoints.DropRevoked()
 	if s.roster.AnyServerRevoked() && s.history.Runs.Withhold(s.history.Excludes) {
 		s.mustReload = true
