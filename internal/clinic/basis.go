@@ -50,6 +50,23 @@ func divided(_ record.Knowledge, p person) record.History {
 	return append(records, own...)
 }
 
+// replacedKinds gives the kinds that each kind of write takes the place of. Records of other kinds only accumulate.
+var replacedKinds = map[string][]string{
+	record.KindTriage:    {record.KindTriage},
+	record.KindMove:      {record.KindMove},
+	record.KindDischarge: {record.KindMove},
+}
+
+// supersededBy picks those, the latest first, from the records that a write is weighed against.
+func supersededBy(kind string, weighed record.History) (ids []event.ID) {
+	for _, r := range slices.Backward(weighed) {
+		if slices.Contains(replacedKinds[kind], r.Kind) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
 // ownChains are those that a patient's care was written on. Their family may have other people's too.
 func (p person) ownChains() []event.Entity {
 	written := map[string]bool{}
@@ -79,7 +96,9 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				records = append(records, pick(p.Knowledge, p)...)
 				basis.Charts = p.ownChains()
 			default:
-				records = append(records, pick(p.Knowledge, p)...)
+				weighed := pick(p.Knowledge, p)
+				records = append(records, weighed...)
+				basis.Superseded = append(basis.Superseded, supersededBy(kind, weighed)...)
 				basis.Charts = append(basis.Charts, p.family.Chains...)
 			}
 			records = append(records, p.Of(record.KindMerge, record.KindSplit)...) // any write is doubted that had not seen those

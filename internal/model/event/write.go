@@ -47,6 +47,8 @@ type Basis struct {
 	// Shown, if set, is the positions at which the author could read every entry of those charts. The Seen then
 	// keeps within it, whatever else the phone holds.
 	Shown *Spans
+	// Superseded is the records among those read whose place the write takes, stamped or not. They belong in its Replaces.
+	Superseded []ID
 }
 
 // ErrTooDeep comes with the write that it refuses, for a reader of what an earlier release stored.

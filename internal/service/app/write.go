@@ -82,6 +82,7 @@ func (a *App) submit(w event.Write) (*phonehost.Host, []event.Event, error) {
 // submitOne gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.
 func (a *App) submitOne(w event.Write) (event.Event, error) {
 	w.Basis = a.basis(w)
+	w.Replaces = append(w.Replaces, w.Basis.Superseded...)
 	id, err := a.host.Write(w)
 	if err != nil {
 		return event.Event{}, err
