@@ -52,6 +52,7 @@ type link struct {
 	reported    []byte             // the encoded inventory of the last report; nil if the next must have one
 	remnants    []runstore.Remnant // as they were last listed
 	fromPeers   roster.Vector      // the records that other phones have brought, and that the server may lack
+	peersTerm   event.Term         // the highest term when they last brought any
 	carriedTold int                // the version of the carried writes that the server was last told of, or zero
 	listening   wire.Listening     // as it was last sent
 	timingBegan time.Duration      // when the first of a pair of wire.Timing came
@@ -183,6 +184,9 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		p.noteWelcomed()
 	}
 	l := p.link
+	if l.outranked(m.Term) {
+		m.Term = 0
+	}
 	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != *l.server) {
 		return errors.New("the server's term is not the highest")
 	}
@@ -250,6 +254,9 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	case *wire.Chunk:
 		return p.onChunk(now, m)
 	default:
+		if p.link.outranked(p.link.term) {
+			return nil
+		}
 		if p.link.term != p.roster.Highest() {
 			return fmt.Errorf("%T from outside the highest term", m)
 		}

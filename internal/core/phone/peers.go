@@ -1,11 +1,9 @@
 package phone
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/mesh"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -72,35 +70,3 @@ func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
 }
 
 func (m meshed) CarryLimit() int64 { return m.p.carryLimit() }
-
-func (m meshed) MergeRoster(pieces []roster.Piece) error {
-	p := m.p
-	before := p.roster.Vector()
-	err := p.mergeRoster(pieces)
-	if l := p.link; l != nil && l.server != nil {
-		l.fromPeers = l.fromPeers.Union(p.roster.Vector().Minus(before))
-	}
-	return err
-}
-
-// passOnRoster gives the server the records that peers have brought since the handshake. It must have all that its phones
-// have: "whole" rests on that, and so does checking a carried write whose author another server enrolled.
-func (p *Phone) passOnRoster() {
-	l := p.link
-	if len(l.fromPeers) == 0 || l.term != p.roster.Highest() {
-		return // a higher term is for the fence to deal with
-	}
-	for _, m := range wire.Rosters(p.roster.Beyond(p.roster.Vector().Minus(onwardFrom(l.fromPeers)))) {
-		p.send(m)
-	}
-	l.fromPeers = nil
-}
-
-// onwardFrom is some records and all that follow them in their terms.
-func onwardFrom(records roster.Vector) roster.Vector {
-	spans := slices.Clone(records)
-	for i := range spans {
-		spans[i].To = event.MaxSeq
-	}
-	return event.SpansOf(spans...)
-}
