@@ -1,7 +1,7 @@
 # Named stays, and To sort
 
 **The problem.** Release 0.6.0 worked out stays from the order of records and their clocks. A return that is only a triage, and a triage that is typed late from
-paper, are the same records, so no rule could be right for both. Each fix added a case, and six files of about 1,200 lines still left a red patient on no board
+paper, are the same records, so no rule could be right for both. Each fix added a case, and six files of about 1,100 lines still left a red patient on no board
 ([N393](bugs/N393-N394-returns-beside-a-mended-discharge.md)).
 
 **The decision.** The app asks, and writes the answer in the record. Where nobody was asked, the fold does not choose. It keeps the patient on a board and lists

@@ -10,6 +10,7 @@ import (
 // A History is the records of one chart, in order.
 type History []*Record
 
+// ReadChain gives the records of one entity, with its own corrections applied.
 func (s Site) ReadChain(entity event.Entity) (History, error) {
 	entries, err := s.Read(entity)
 	h := make(History, len(entries))

@@ -56,6 +56,7 @@ func (v vocabulary) meant(written string) string {
 
 var (
 	knownTypes = vocabularyOf(PatientType, UnitType)
+	// KnownKinds are the kinds that the fold understands.
 	KnownKinds = vocabularyOf(
 		KindRegister, KindTriage, KindAllergy, KindVitals, KindOrder, KindDose, KindSurgery, KindNote, KindMove,
 		KindDischarge, KindMerge, KindSplit, KindTransfusion, KindBloodReceive, KindBloodHandover, KindBloodReturn,

@@ -201,7 +201,6 @@ func (read reading) plain(of event.Entity) bool {
 	return chains == 1
 }
 
-
 // listsRecords reports whether the chart may say whose each of its records is, old notes and all.
 func (c *chart) listsRecords() bool {
 	p := c.Patient
