@@ -53,6 +53,10 @@ Holders keep those until they are accepted. Only a retiring holder is let off.
 
 - **Hanging up to pass on the roster.** A phone that learnt of an enrolment from a peer hung up on its server, so that the handshake would carry the record. The simulator allows no hang-up without a fault, and
   failed 1 of the first 2,000 schedules (seed 1002600). The phone now sends the records on the open link.
+- **That a carried write could be stamped in any term.** An author is fenced, so its own write never gets a lower term than a record that it had read. Its holder need not be, and with two servers 6 of 6,000
+  schedules put a write before what its author had seen (seed 1012449). Two fixes were tried, and each passed those seeds: sending the author's roster with every offer, and having the server open a higher term when a carried write's
+  `Seen` names one. The second was kept, since it also holds if a holder's roster is damaged.
+- **That somebody is always waiting for a write to be safe.** It is the author, who here is gone. A page that was sound and not thick pinned its holder for ever (seed 1013340). The server now awaits it for the holder.
 - **Three mutants that their stories missed.** With proofs unchecked, a lying hub's false claim was true anyway, since each hub is a holder too and the story had two. A holder that was released too early
   kept the write as a keeper. And the checker took a phone that erased itself for one that a fault had destroyed, and excused what it carried. The last was a hole in the checker.
 - **Sizes in stories.** `bytes=` is an upper limit on a drawn size, so the first story of a photo had none. `write_long` is exact.

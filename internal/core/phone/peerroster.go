@@ -9,12 +9,8 @@ import (
 )
 
 // Roster records travel between phones ahead of the writes that they copy, and a holder passes them on to its server ahead
-// of those writes. The server needs them for three things:
-//
-//   - to check a write whose author another server enrolled;
-//   - to say "whole", which rests on its having every record that its phones have;
-//   - to stamp a write in no lower term than its author knew of. The write would otherwise come before records that its
-//     author had read.
+// of those writes. The server needs them to check a write whose author another server enrolled. And its "whole" rests on its
+// having every record that its phones have.
 
 // MergeRoster takes records from a peer.
 func (m meshed) MergeRoster(pieces []roster.Piece) error {
