@@ -31,7 +31,7 @@ var peerMutants = []struct {
 	{"a leaver erases what it carries", "keep-a-leaver", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
 	{"a revoked author's carried writes are believed", "of-a-revoked-author", "listed is 3", []edit{{"core/server/carried.go", "doubted := author.Revoked &&", "doubted := false &&"}}},
 	{"a revocation has no cut-off", "of-a-revoked-author", "listed is 0", []edit{{"core/server/carried.go", "!author.Written.Has(e.ID)", "true"}}},
-	{"a carried write is stamped below what it had seen", "reach-an-older-term", check.ErrReordered.Error(), []edit{
+	{"a carried write is stamped below what it had seen", "follow-what-their-author-saw", check.ErrReordered.Error(), []edit{
 		{"core/server/carried.go", "s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential)", "false"},
 	}},
 	{"lost copies are not made again", "are-made-again", "carried is", []edit{{"core/mesh/copies.go", " && !h.lost", ""}}},
