@@ -35,7 +35,7 @@ func (Care) HasSpellings(entity event.Entity) bool {
 
 // Routine implements census.Care.
 func (Care) Routine(kind string) bool {
-	return slices.Contains([]string{record.KindVitals, record.KindNote, record.KindDose, record.KindOrder, record.KindTriage, record.KindSurgery, record.KindAllergy}, record.KindOf(kind))
+	return slices.Contains([]string{record.KindVitals, record.KindNote, record.KindDose, record.KindOrder, record.KindSurgery, record.KindAllergy}, record.KindOf(kind))
 }
 
 // Essential implements census.Care. Releases up to 0.5.0 marked no move, and an early chart does not wait for the pages of theirs.

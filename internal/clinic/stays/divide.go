@@ -70,10 +70,12 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 			inCare = append(record.Tail(inCare, record.LeastReach), r)
 		case r.Kind == record.KindDischarge:
 			inCare = slices.DeleteFunc(inCare, func(old *record.Record) bool { return c.IsAbout(r, old.Band()) })
-			if claim := cmp.Or(inCare.Last(), c.concurrentMove(landmarks, i), c.unseenArrival(landmarks[:i], r)); claim != nil && !c.cameBack(landmarks[i+1:], r, claim) {
+			claim := cmp.Or(inCare.Last(), c.concurrentMove(landmarks, i), c.unseenArrival(landmarks[:i], r))
+			if claim != nil && !c.cameBack(landmarks[i+1:], r, claim) {
 				c.disputes = append(c.disputes, dispute{r, claim})
 			} else {
 				discharges = append(discharges, r)
+				c.wasDisputed[r] = claim != nil
 			}
 		}
 	}
@@ -205,7 +207,9 @@ func (c *Chart) surelyReturns(arrival, discharge *record.Record) bool {
 		return true
 	case c.Unaware(arrival, discharge) && (clockUnchecked(arrival) || clockUnchecked(discharge)):
 		return false // only their clocks put the two in order
-	case c.names.isNew(arrival) && named != arrival:
+	case named == arrival:
+		return false // the discharge names this stay, and is dated before it
+	case c.names.isNew(arrival):
 		return c.after(arrival, discharge) || c.knew(arrival, discharge) || c.knew(discharge, arrival)
 	}
 	return c.after(arrival, discharge) && (arrival.DoneEarlier() || c.typedAfter(arrival, discharge))

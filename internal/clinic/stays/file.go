@@ -15,7 +15,7 @@ const atTheDoor = 6 * time.Hour
 // File divides a patient's records into stays.
 func File(h record.History, k record.Knowledge) *Chart {
 	c := &Chart{
-		timing: timing{Knowledge: k, typedUp: map[*record.Record]bool{}}, history: h, names: readNames(h, k),
+		timing: timing{Knowledge: k, typedUp: map[*record.Record]bool{}, wasDisputed: map[*record.Record]bool{}}, history: h, names: readNames(h, k),
 		placed: map[string]bool{}, bounds: map[*record.Record]int{}, stayOf: map[*record.Record]*Stay{}, unfiled: map[*record.Record]bool{},
 	}
 	deaths := slices.DeleteFunc(h.Of(record.KindDischarge), func(r *record.Record) bool { return !Died(r) })
@@ -28,6 +28,9 @@ func File(h record.History, k record.Knowledge) *Chart {
 			continue
 		}
 		at, sure := c.periodOf(r, periods)
+		if c.names.filed[r] == nil && c.hasSlowClock(r, periods[at]) {
+			at, sure = at+1, false
+		}
 		periodOf[i] = at
 		if !sure {
 			periods[at].unfiled = append(periods[at].unfiled, r)
@@ -102,7 +105,17 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	if at > 0 && !c.surelyReturns(period.arrivals[0], periods[at-1].Discharge) {
 		return at, !present
 	}
+	if at > 0 && !bounds && clockUnchecked(r) && !r.DoneEarlier() && c.Unaware(r, periods[at-1].Discharge) && !c.WroteAfter(r, period.arrivals[0]) {
+		return at, !present // only its clock says which stay it is of
+	}
 	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
+}
+
+// hasSlowClock reports whether care is dated long before an ended stay began, though nobody said that it was done earlier,
+// and the discharge's author had not seen it. It may then really have followed the discharge.
+func (c *Chart) hasSlowClock(r *record.Record, period *Stay) bool {
+	return period.Discharge != nil && len(period.arrivals) > 0 && r.Time < period.arrivals[0].CareTime()-atTheDoor.Milliseconds() &&
+		showsPresence(r) && untimed(r) && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
 }
 
 // mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge
@@ -180,6 +193,9 @@ func (c *Chart) join(periods []*Stay) {
 		}
 		last := c.Last()
 		if period.Discharge != nil {
+			if !c.IsAbout(period.Discharge, last.Discharge.Band()) { // it may have ended a stay whose arrival is not recorded
+				last.Doubtful = append(last.Doubtful, period.Discharge)
+			}
 			last.Discharge = period.Discharge
 			last.unfiled = nil
 		}
@@ -197,6 +213,9 @@ func (c *Chart) restateDischarge(s *Stay) {
 	for _, r := range s.Records.Of(record.KindDischarge) {
 		if _, bounds := c.bounds[r]; !bounds && !isPlan(r) && !Died(r) && c.knew(r, s.Discharge) {
 			s.Discharge = r
+			if named := c.names.named(r); named != nil && !slices.Contains(s.Records, named) { // it may have ended a stay of its own
+				s.Doubtful = append(s.Doubtful, r)
+			}
 		}
 	}
 }

@@ -12,6 +12,9 @@ type timing struct {
 	record.Knowledge
 	// typedUp has the discharges that are dated before their own arrival, since the whole stay was typed afterwards.
 	typedUp map[*record.Record]bool
+	// wasDisputed has the discharges that ended nothing until the patient was admitted again. Whoever wrote meanwhile was
+	// shown an open stay, so naming it says nothing.
+	wasDisputed map[*record.Record]bool
 }
 
 // typedAfter reports whether a record was written after another: by what the two authors had seen, or else by their clocks.
@@ -22,7 +25,7 @@ func (t timing) typedAfter(r, other *record.Record) bool {
 // knew reports whether a record's author knew of another. An outside system is shown no chart, and is taken to know
 // what was written before.
 func (t timing) knew(r, other *record.Record) bool {
-	return t.WroteAfter(r, other) || r.ByOutsider() && t.typedAfter(r, other)
+	return !t.wasDisputed[other] && (t.WroteAfter(r, other) || r.ByOutsider() && t.typedAfter(r, other))
 }
 
 // after reports whether a record's care came after an arrival or a discharge.

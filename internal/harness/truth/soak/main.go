@@ -91,6 +91,9 @@ func summarise(total truth.Verdict) {
 	const seedsShown = 8
 	seeds := map[string][]uint64{}
 	for _, f := range total.Findings {
+		if len(seeds[f.Kind()]) == 0 {
+			fmt.Println(f)
+		}
 		seeds[f.Kind()] = append(seeds[f.Kind()], f.Seed)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(seeds)) {
