@@ -14,6 +14,8 @@ const (
 	crewSize = wantedCopies
 	// A holder that has not answered a batch for this long is left out until it does.
 	lateAfter = 2 * time.Second
+	// If it sends anything else this long after the batch, it is awake and that answer will never come. It is then tried again.
+	retryLateAfter = 20 * time.Second
 	// Each change of crew is a message to every member. So changes are told no more often than this for each member.
 	tellPerMember = 10 * time.Millisecond
 )
@@ -43,6 +45,8 @@ func (m *Mesh) reviewCrew() {
 	for _, l := range m.hub.members {
 		if s := l.seat; s.owes && !s.late && m.running-s.owesSince > lateAfter {
 			s.late, c.stale = true, true
+		} else if s.late && s.heardAt-s.owesSince > retryLateAfter {
+			m.hub.noteAnswer(l)
 		}
 	}
 	if m.now < c.tellAt || m.now > c.wantedUntil || slices.Equal(c.told, m.crewHolders()) {
