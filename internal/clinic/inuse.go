@@ -68,7 +68,7 @@ func (j *judge) Use(entity event.Entity, history census.History) (census.Use, er
 	}
 	switch record.TypeOf(entity) {
 	case record.PatientType:
-		site, _ = site.Within(history.Read, Need{})
+		site, _ = site.Within(history.Read, Need{SkipLeft: true})
 		return site.useOfPatient(entity.Key)
 	case record.UnitType:
 		site, _ = site.Within(history.Read, Need{})

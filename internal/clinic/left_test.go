@@ -17,6 +17,9 @@ func drawStays(r *rand.Rand) *clinictest.Story {
 		if r.IntN(6) == 0 {
 			s.Offline(phone)
 		}
+		if r.IntN(3) == 0 {
+			written = append(written, s.Write(phone, key, []string{"vitals", "drug_dose"}[r.IntN(2)], `{}`))
+		}
 		switch n := r.IntN(10); {
 		case n < 3:
 			who := []string{`"name":"Ana Li","sex":"F","age":30`, `"name":"Omar Said","sex":"M","age":70`}[r.IntN(2)]
@@ -40,7 +43,7 @@ func TestLeavingOutThoseWhoHaveLeftChangesNoBoard(t *testing.T) {
 		story := drawStays(rand.New(rand.NewPCG(seed, 0)))
 		site := clinic.Site{Read: story.Read, Kin: story.Kin()}
 		whole, errWhole := site.Family("P")
-		brief, _ := site.Within(story.Thin, clinic.Need{})
+		brief, _ := site.Within(story.Thin, clinic.Need{SkipLeft: true})
 		inCare, chains, errInCare := brief.AnyInCare("P")
 		if errWhole != nil || errInCare != nil || len(whole) != len(chains) {
 			t.Fatalf("seed %d: %d and %d keys: %v, %v", seed, len(whole), len(chains), errWhole, errInCare)

@@ -1,6 +1,8 @@
 package clinic
 
 import (
+	"slices"
+
 	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/identity"
@@ -41,7 +43,22 @@ func (s Site) family(key string) (*family, error) {
 	for _, p := range f.People {
 		f.stays[p] = stays.File(p.History, p.Knowledge)
 	}
+	if s.allowance().AssumedLeft() && !f.plainlyLeft() {
+		s.allowance().StopAssuming()
+		return s.family(key)
+	}
 	return f, nil
+}
+
+// plainlyLeft reports whether the family is one wristband, whose only discharge has ended its only stay beyond doubt.
+func (f *family) plainlyLeft() bool {
+	p := f.people()[0]
+	stay := p.stays.Last()
+	oneStay := len(f.Chains) == 1 && len(p.stays.Stays) == 1
+	otherDischarge := func(r *record.Record) bool { return r.Kind == record.KindDischarge && r != stay.Discharge }
+	wrongClock := func(r *record.Record) bool { return r.WrongClock }
+	return oneStay && stay.Discharge != nil && !stay.Unconfirmed && !p.mayBeSeveral() &&
+		!slices.ContainsFunc(p.History, otherDischarge) && !slices.ContainsFunc(p.History, wrongClock)
 }
 
 // person reads one patient's chart.

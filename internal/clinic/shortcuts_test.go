@@ -38,7 +38,7 @@ func eachDrawnChart(t *testing.T, visit func(what string, s *clinictest.Story, a
 }
 
 func whoAndWhere(sum clinic.Summary) []any {
-	return []any{sum.Name, sum.Sex, sum.Age, sum.Complaint, sum.Place, sum.Home, sum.Discharged, sum.Withdrawn, sum.InCare()}
+	return []any{sum.Name, sum.Sex, sum.Age, sum.Complaint, sum.Place, sum.Home, sum.Discharged, sum.Withdrawn, sum.InCare(), sum.Stays, sum.ToSort, sum.Records}
 }
 
 func TestEveryShortcutFoldsAsTheFullChartDoes(t *testing.T) {
@@ -47,11 +47,11 @@ func TestEveryShortcutFoldsAsTheFullChartDoes(t *testing.T) {
 		line := family[p.Key]
 		equal(t, what+": the board's line", []any{whoAndWhere(line), line.Triage, line.Due, line.Allergies}, []any{whoAndWhere(p.Summary), p.Triage, p.Due, p.Allergies})
 
-		brief, _ := at.Within(s.Thin, clinic.Need{})
+		brief, _ := at.Within(s.Thin, clinic.Need{SkipLeft: true})
 		found, _ := brief.Find(p.Key)
 		equal(t, what+": whereabouts", whoAndWhere(found), whoAndWhere(p.Summary))
 
-		listed, _ := at.Within(s.Thin, clinic.Need{})
+		listed, _ := at.Within(s.Thin, clinic.Need{SkipLeft: true})
 		cases, _, _ := listed.Cases(p.Key)
 		i := slices.IndexFunc(cases, func(c clinic.Case) bool { return c.Wears(p.Key) })
 		if i < 0 {

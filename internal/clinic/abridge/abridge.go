@@ -36,6 +36,7 @@ type abridger struct {
 	omitted        int
 	omittedHoles   int
 	omittedAmended []event.ID // those that a correction or a split names, and that there was no room for
+	assumedLeft    bool       // see dropBeforeDischarge
 	cut            bool
 	cutTie         bool // a merge or a split is among what was cut
 
@@ -67,6 +68,8 @@ func (a *abridger) thin(entries []event.Entry) []event.Entry {
 		a.due = min(a.weight, a.room) + a.need.Weight/2
 	} else if sieving {
 		entries = a.sieve(entries)
+	} else if a.need.SkipLeft {
+		entries = a.dropBeforeDischarge(entries)
 	}
 	a.kept = len(entries)
 	a.checked = min(a.checked, a.kept)

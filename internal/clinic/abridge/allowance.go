@@ -20,6 +20,8 @@ type Need struct {
 	Kinds  []string // if set, the fold looks at no records but these
 	// EveryClock asks whose clocks were wrong even in the records that are left out.
 	EveryClock bool
+	// SkipLeft does without the vital signs, notes and doses of a patient who has plainly left.
+	SkipLeft bool
 }
 
 // An Allowance bounds the memory of one fold, however long its chains are. A chart of ordinary length is read whole.
@@ -134,7 +136,7 @@ func (a *Allowance) OmittedFrom(f *identity.Family, p *identity.Person) (records
 // corrections and splits that follow its records have been read. The second reading keeps every record that those name,
 // as far as there is room. The allowance may be nil.
 func (a *Allowance) ReadAgain(f *identity.Family) bool {
-	if a == nil || len(a.abridged) == 0 || a.need.Kinds != nil {
+	if a == nil || len(a.abridged) == 0 || a.need.Kinds != nil || a.AssumedLeft() {
 		return false
 	}
 	a.amended = map[event.ID]bool{}

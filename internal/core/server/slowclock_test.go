@@ -72,7 +72,7 @@ func TestAWriteThatIsListedTooEarlyIsNeverPassedOverInSilence(t *testing.T) {
 		{"move", `{"ward":"1"}`, `{"ward":"2"}`, record.AlertPlace},
 		{"vitals", `{"systolic":125}`, `{"systolic":70}`, record.AlertOrder},
 		{"register", `{"blood_group":"A+"}`, `{"blood_group":"O-"}`, record.AlertGroup},
-		{"register", `{"ward":"1"}`, `{"ward":"2"}`, record.AlertOrder},
+		{"register", `{"ward":"1"}`, `{"ward":"2"}`, record.AlertPlace},
 		{"register", `{"complaint":"cough"}`, `{"complaint":"chest pain"}`, record.AlertOrder},
 	} {
 		for first, writeFirst := range authors {

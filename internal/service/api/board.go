@@ -67,7 +67,7 @@ func (a *api) list(w http.ResponseWriter, r *http.Request, f *folds, name string
 }
 
 func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
-	site, _ = site.Within(read, clinic.Need{})
+	site, _ = site.Within(read, clinic.Need{SkipLeft: true})
 	site.AlertsOfAKind = alertsOfAKind
 	inCare, chains, err := site.Rows(key)
 	if err != nil {

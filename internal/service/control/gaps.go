@@ -151,7 +151,7 @@ func newCareFinder(snapshot *server.Snapshot) *careFinder {
 }
 
 func (f *careFinder) inCare(key string) (bool, error) {
-	site, _ := f.site.Within(f.read, clinic.Need{})
+	site, _ := f.site.Within(f.read, clinic.Need{SkipLeft: true})
 	inCare, _, err := site.AnyInCare(key)
 	return inCare, err
 }

@@ -38,7 +38,7 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 			keys = append(keys, entity.Key)
 		}
 	}
-	list := &lister{charts: newFolder(src, clinic.Need{}), standing: standing}
+	list := &lister{charts: newFolder(src, clinic.Need{SkipLeft: true}), standing: standing}
 	var jobs []func() ([]patientRow, error)
 	for some := range slices.Chunk(keys, patientsInAJob) {
 		jobs = append(jobs, func() ([]patientRow, error) { return list.rows(some) })

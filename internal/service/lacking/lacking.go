@@ -95,7 +95,7 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 		}
 	}
 	err := wake.Each(ctx, patients, chartsAtOnce, func(_ context.Context, chart *Chart) error {
-		brief, _ := site.Within(read, clinic.Need{})
+		brief, _ := site.Within(read, clinic.Need{SkipLeft: true})
 		patient, err := brief.Find(chart.Key)
 		chart.Name = cmp.Or(patient.Name, patient.Alias)
 		chart.Key = cmp.Or(patient.Key, chart.Key)
