@@ -184,7 +184,7 @@ func TestEveryWardThatClaimsAPatientIsOnTheirLine(t *testing.T) {
 	}
 }
 
-func TestATriageThatComesLateFromATagMovesItsLine(t *testing.T) {
+func TestATriageThatComesLateFromATagAddsItsWard(t *testing.T) {
 	s := newSite(t)
 	s.PhoneWards = map[event.PhoneID]string{1: "A", 2: "B"}
 	s.Offline(2)
@@ -194,7 +194,7 @@ func TestATriageThatComesLateFromATagMovesItsLine(t *testing.T) {
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
 	s.next()
 	s.Write(2, "T", "triage", `{"category":"red"}`)
-	if got := s.next().Lines[0].Wards; !slices.Equal(got, []string{"B"}) {
+	if got := s.next().Lines[0].Wards; !slices.Equal(got, []string{"A", "B"}) {
 		t.Errorf("the wards are %q", got)
 	}
 }

@@ -39,11 +39,11 @@ func TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft(t *testing.T) {
 	s.replace()
 	s.await(v1+"status", fields{"state": "gaps"})
 	s.expect(request{path: v1 + "missing"}, 200, fields{
-		// A missing registration or move puts a patient on the board. A missing correction may have struck the discharge.
-		"charts.#.key":          `["P-1","P-2","P-4","P-5","P-7","P-3"]`,
-		"charts.#.in_care":      "[true,true,true,true,false,false]",
-		"charts.#.place_unsure": "[true,true,true,false,false,false]",
-		"charts.#.care_unknown": "[false,false,false,false,true,false]",
+		// A missing registration or move may be a return. A missing correction may have struck the discharge.
+		"charts.#.key":          `["P-4","P-5","P-1","P-2","P-7","P-3"]`,
+		"charts.#.in_care":      "[true,true,false,false,false,false]",
+		"charts.#.place_unsure": "[true,false,false,false,false,false]",
+		"charts.#.care_unknown": "[false,false,true,true,true,false]",
 	})
-	s.expect(request{path: v1 + "gaps"}, 200, fields{"entities.#(care_unknown==true)#.key": `["p7"]`})
+	s.expect(request{path: v1 + "gaps"}, 200, fields{"entities.#(care_unknown==true)#.key": `["P-1","p2","p7"]`})
 }
