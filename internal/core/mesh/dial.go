@@ -66,9 +66,6 @@ func (m *Mesh) reachedHub(l *link) {
 }
 
 func (m *Mesh) lostHub(c *candidate) {
-	if l := c.link; l.connected && !c.answered() && m.running-l.began > m.greetingPatience() {
-		c.demotedUntil = m.now + demotedFor // it is there, but has more members than its radio can serve
-	}
 	c.link = nil
 	c.restUntil = m.now + min(shortestRest<<min(c.failures, 8), longestRest)
 	c.failures++
@@ -90,6 +87,7 @@ func (m *Mesh) chooseHubs() {
 	if !k.changed && m.now-k.chosenAt < chooseEvery {
 		return
 	}
+	m.leaveSlowGreetings()
 	wanted := usualHubs
 	if m.author.stuck {
 		wanted = mostHubs
@@ -124,9 +122,11 @@ func (m *Mesh) dialsAtOnce() bool {
 	return waiting && m.author.stuck || (waiting || m.isListed()) && !m.hasHub()
 }
 
-// hasHub reports whether some other phone is this one's hub, and seems to be there still.
+// hasHub reports whether some other phone is this one's hub, seems to be there still, and has not been demoted.
 func (m *Mesh) hasHub() bool {
-	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool { return c.answered() && m.promising(c) })
+	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool {
+		return c.answered() && m.promising(c) && m.now >= c.demotedUntil
+	})
 }
 
 // greeting reports whether a hub has answered a dial, and may yet name its crew.
@@ -158,7 +158,7 @@ func (m *Mesh) bestHubs(wanted int) (chosen []*candidate) {
 		return 1 + c.failures
 	}
 	slices.SortStableFunc(m.known.candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(max(a.demotedUntil, m.now), max(b.demotedUntil, m.now)), doubt(a)-doubt(b), a.Compare(b.Hub))
+		return cmp.Or(cmp.Compare(m.demotedUntil(a), m.demotedUntil(b)), doubt(a)-doubt(b), a.Compare(b.Hub))
 	})
 	for _, anyWard := range []bool{false, true} {
 		for _, c := range m.known.candidates {

@@ -27,9 +27,10 @@ type route struct {
 	asking  bool          // the answer has not come
 	askedAt time.Duration // by Mesh.running
 
-	strikes  int
-	struckAt time.Duration             // by Mesh.running; zero if never
-	shunned  map[shunKey]time.Duration // until when a holder is offered nothing of a lane through this hub
+	slowSince time.Duration // by Mesh.running, when its present run of slow answers began; zero if the last was prompt
+	strikes   int
+	struckAt  time.Duration             // by Mesh.running; zero if never
+	shunned   map[shunKey]time.Duration // until when a holder is offered nothing of a lane through this hub
 }
 
 // routes lists the links to hubs, in the order in which they are used: by rank, unless one has let the phone down more lately.
@@ -40,7 +41,11 @@ func (m *Mesh) routes() (routes []*link) {
 		}
 	}
 	slices.SortStableFunc(routes, func(a, b *link) int {
-		return cmp.Or(cmp.Compare(a.route.struckAt, b.route.struckAt), a.route.hub.Compare(b.route.hub))
+		return cmp.Or(
+			cmp.Compare(m.demotedUntil(a.target), m.demotedUntil(b.target)),
+			cmp.Compare(a.route.struckAt, b.route.struckAt),
+			a.route.hub.Compare(b.route.hub),
+		)
 	})
 	return routes
 }
@@ -84,7 +89,7 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 	}
 	r := l.route
 	if r.asking && l.twin == nil {
-		m.author.noteLag(2 * (m.running - r.askedAt)) // an offer goes twice as far, to the holders
+		m.noteLag(l, 2*(m.running-r.askedAt)) // an offer goes twice as far, to the holders
 	}
 	m.known.changed = m.known.changed || !r.answered
 	r.crew, r.answered, r.asking = crew.Holders, true, false
@@ -108,8 +113,7 @@ func (m *Mesh) strike(l *link) {
 	r.struckAt = m.running
 	r.dueAt = 0 // if it does not answer that either, the link is closed
 	if r.strikes >= maxStrikes && l.target != nil {
-		l.target.demotedUntil = m.now + demotedFor
-		m.known.changed = true
+		m.demote(l.target, demotedFor)
 	}
 }
 
