@@ -41,7 +41,6 @@ type author struct {
 	}
 	timeouts int           // of live parcels, in a row
 	lag      time.Duration // how long answers through hubs have lately taken
-	moves    int           // how many hubs it has left in this outage for being slow
 
 	copied, announced stretch.Ranges
 	progressAt        time.Duration // by Mesh.running, when a write last became copied, or none was waiting

@@ -81,7 +81,7 @@ func (m *Mesh) newlyCopied() (fresh stretch.Ranges) {
 	fresh, a.announced = a.copied.Minus(a.announced), a.copied
 	switch {
 	case !m.serverless():
-		a.stuck, a.moves, a.progressAt = false, 0, m.running
+		a.stuck, a.progressAt = false, m.running
 	case len(fresh) > 0 || a.copied.Len() == outbox.Len() || !m.hasHub():
 		a.progressAt = m.running
 	case m.running-a.progressAt > stuckAfter && !slices.ContainsFunc(a.parcels, (*parcel).underWay):

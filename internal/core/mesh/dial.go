@@ -27,6 +27,10 @@ const (
 	spreadPerPhone = 150 * time.Millisecond
 	// A hub that leaves a question unanswered for this much longer than is usual may be gone, so another is dialled.
 	doubtAfter = 2 * time.Second
+	// The gap between a phone's handshakes starts at this for each phone of the site, and starts there again after a pause.
+	gapPerPhone     = 20 * time.Millisecond
+	maxGapDoublings = 3
+	calmAfter       = time.Minute
 	// A phone that has no hub goes first to those of which it has had word within this time.
 	freshFor = 5 * time.Second
 
@@ -77,7 +81,7 @@ func (m *Mesh) chooseHubs() {
 	m.joinOwnHub()
 	k := &m.known
 	if !m.needsHubs() {
-		k.shortSince = m.now
+		k.shortSince, k.steppedDown = m.now, 0
 		if m.now >= m.lingerTo {
 			m.leaveHubs(nil)
 		}
@@ -87,7 +91,6 @@ func (m *Mesh) chooseHubs() {
 	if !k.changed && m.now-k.chosenAt < chooseEvery {
 		return
 	}
-	m.leaveSlowGreetings()
 	wanted := usualHubs
 	if m.author.stuck {
 		wanted = mostHubs
@@ -99,6 +102,7 @@ func (m *Mesh) chooseHubs() {
 	case next < 0:
 		m.leaveHubs(chosen)
 		k.shortSince = m.now
+	case m.now < k.handshakeAt+m.handshakeGap():
 	case m.dialsAtOnce() || m.now-k.shortSince >= m.perPhone(rushPerPhone)+m.spread(m.perPhone(spreadPerPhone)):
 		c := chosen[next]
 		c.link = m.dial(c.Hub)
@@ -107,11 +111,32 @@ func (m *Mesh) chooseHubs() {
 	k.changed, k.chosenAt = false, m.now
 }
 
-// Answered notes that something has answered a Dial, and that the host is setting up the link.
+// Answered notes that something has answered a Dial, and that the host is setting up the link. If a later dial
+// has got there first, this one is dropped before it costs a handshake.
 func (m *Mesh) Answered(number Link) {
-	if l := m.find(number); l != nil {
-		l.connected = true
+	l := m.find(number)
+	if l == nil || l.connected || l.target == nil {
+		return
 	}
+	if m.greeting() {
+		m.leave(l.target)
+		return
+	}
+	l.connected = true
+	k := &m.known
+	if m.now-k.handshakeAt > calmAfter {
+		k.handshakes = 0
+	}
+	k.handshakes, k.handshakeAt = k.handshakes+1, m.now
+}
+
+// handshakeGap is the least time from one handshake to the next dial. It doubles with each, so that however a site's
+// phones come to be dialling all at once, their handshakes die down.
+func (m *Mesh) handshakeGap() time.Duration {
+	if m.known.handshakes == 0 {
+		return 0
+	}
+	return min(m.perPhone(gapPerPhone)<<min(m.known.handshakes-1, maxGapDoublings), longestRest)
 }
 
 // dialsAtOnce reports whether writes are waiting for this phone to find a hub. They may be its own, or else it is on the
@@ -122,11 +147,9 @@ func (m *Mesh) dialsAtOnce() bool {
 	return waiting && m.author.stuck || (waiting || m.isListed()) && !m.hasHub()
 }
 
-// hasHub reports whether some other phone is this one's hub, seems to be there still, and has not been demoted.
+// hasHub reports whether some other phone is this one's hub, and seems to be there still.
 func (m *Mesh) hasHub() bool {
-	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool {
-		return c.answered() && m.promising(c) && m.now >= c.demotedUntil
-	})
+	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool { return c.answered() && m.promising(c) })
 }
 
 // greeting reports whether a hub has answered a dial, and may yet name its crew.
@@ -158,7 +181,10 @@ func (m *Mesh) bestHubs(wanted int) (chosen []*candidate) {
 		return 1 + c.failures
 	}
 	slices.SortStableFunc(m.known.candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(m.demotedUntil(a), m.demotedUntil(b)), doubt(a)-doubt(b), a.Compare(b.Hub))
+		if a.Slow != b.Slow { // even a hub that has failed is a better try than one that would fill the channel
+			return a.Compare(b.Hub)
+		}
+		return cmp.Or(cmp.Compare(max(a.demotedUntil, m.now), max(b.demotedUntil, m.now)), doubt(a)-doubt(b), a.Compare(b.Hub))
 	})
 	for _, anyWard := range []bool{false, true} {
 		for _, c := range m.known.candidates {
@@ -192,14 +218,19 @@ func (m *Mesh) promising(c *candidate) bool {
 	return m.now >= c.restUntil && !member.Revoked
 }
 
-// leaveHubs closes the links to the hubs that have answered, but for some. That is no fault of theirs.
+// leaveHubs closes the links to the hubs that have answered, but for some.
 func (m *Mesh) leaveHubs(keep []*candidate) {
 	for _, c := range m.known.candidates {
 		if c.answered() && !slices.Contains(keep, c) {
-			m.close(c.link)
-			c.failures, c.restUntil = 0, 0
+			m.leave(c)
 		}
 	}
+}
+
+// leave closes a link, and does not hold that against the hub.
+func (m *Mesh) leave(c *candidate) {
+	m.close(c.link)
+	c.failures, c.restUntil = 0, 0
 }
 
 // joinOwnHub makes a phone that listens a member of itself. Its own hub then needs no special case, as a holder or as a route.

@@ -27,6 +27,7 @@ type hub struct {
 	live, bulk []waitingOffer
 	flushAt    time.Duration
 	crew       crew
+	slowSince  time.Duration // by Mesh.running, when the present run of slow answers began; zero if the last was prompt
 }
 
 // A seat is what a hub knows of one member.
@@ -42,8 +43,9 @@ type seat struct {
 
 	// As a holder:
 	forwards  []wire.Forward
-	owes      bool          // it has been sent a batch, and has not answered
-	owesSince time.Duration // by Mesh.running
+	batches   []time.Duration // by Mesh.running, when each that it has yet to answer was sent
+	owes      bool            // it has been sent a batch, and has not answered
+	owesSince time.Duration   // by Mesh.running
 	late      bool
 }
 
@@ -139,6 +141,7 @@ func (h *hub) leave(l *link) {
 
 // passReplies takes a holder's answer to a batch. An author is sent its replies as soon as they have all come.
 func (m *Mesh) passReplies(holder *link, replies *wire.Replies) {
+	m.timeBatch(holder)
 	m.hub.noteAnswer(holder)
 	m.hub.noteFull(holder, replies.Full)
 	for _, reply := range replies.Replies {
@@ -219,6 +222,7 @@ func (m *Mesh) sendForwards(holder *link) {
 	m.shareRoster(holder)
 	for parts := range slices.Chunk(s.forwards, partsInMessage) {
 		m.send(holder, &wire.Forwards{Parts: parts})
+		s.batches = append(s.batches[max(0, len(s.batches)-maxWaiting):], m.running)
 	}
 	s.forwards = nil
 	if !s.owes {

@@ -17,11 +17,14 @@ const (
 
 // knownHubs is the phones that this one might dial.
 type knownHubs struct {
-	stored     storedHubs
-	candidates []*candidate
-	changed    bool          // since the hubs were last chosen
-	chosenAt   time.Duration // when that was
-	shortSince time.Duration // when the phone last had all the hubs that it wanted
+	stored      storedHubs
+	candidates  []*candidate
+	changed     bool          // since the hubs were last chosen
+	chosenAt    time.Duration // when that was
+	steppedDown int           // how many hubs the phone has left in this outage because they had become slow
+	handshakes  int           // how many the phone has begun, with no pause of calmAfter between them
+	handshakeAt time.Duration // when it began the last
+	shortSince  time.Duration // when the phone last had all the hubs that it wanted
 }
 
 // storedHubs is those that are remembered across a restart.

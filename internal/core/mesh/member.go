@@ -27,10 +27,9 @@ type route struct {
 	asking  bool          // the answer has not come
 	askedAt time.Duration // by Mesh.running
 
-	slowSince time.Duration // by Mesh.running, when its present run of slow answers began; zero if the last was prompt
-	strikes   int
-	struckAt  time.Duration             // by Mesh.running; zero if never
-	shunned   map[shunKey]time.Duration // until when a holder is offered nothing of a lane through this hub
+	strikes  int
+	struckAt time.Duration             // by Mesh.running; zero if never
+	shunned  map[shunKey]time.Duration // until when a holder is offered nothing of a lane through this hub
 }
 
 // routes lists the links to hubs, in the order in which they are used: by rank, unless one has let the phone down more lately.
@@ -41,11 +40,7 @@ func (m *Mesh) routes() (routes []*link) {
 		}
 	}
 	slices.SortStableFunc(routes, func(a, b *link) int {
-		return cmp.Or(
-			cmp.Compare(m.demotedUntil(a.target), m.demotedUntil(b.target)),
-			cmp.Compare(a.route.struckAt, b.route.struckAt),
-			a.route.hub.Compare(b.route.hub),
-		)
+		return cmp.Or(cmp.Compare(a.route.struckAt, b.route.struckAt), a.route.hub.Compare(b.route.hub))
 	})
 	return routes
 }
@@ -88,8 +83,9 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 		return errMalformed
 	}
 	r := l.route
+	wasSlow := r.hub.Slow
 	if r.asking && l.twin == nil {
-		m.noteLag(l, 2*(m.running-r.askedAt)) // an offer goes twice as far, to the holders
+		m.author.noteLag(2 * (m.running - r.askedAt)) // an offer goes twice as far, to the holders
 	}
 	m.known.changed = m.known.changed || !r.answered
 	r.crew, r.answered, r.asking = crew.Holders, true, false
@@ -103,6 +99,9 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 	}
 	m.author.tally.notePresence(m.now, crew.Here, crew.Away)
 	m.followCrew(l)
+	if r.hub.Slow && !wasSlow && l.target != nil {
+		m.leaveSlowHub(l)
+	}
 	return nil
 }
 
@@ -113,7 +112,8 @@ func (m *Mesh) strike(l *link) {
 	r.struckAt = m.running
 	r.dueAt = 0 // if it does not answer that either, the link is closed
 	if r.strikes >= maxStrikes && l.target != nil {
-		m.demote(l.target, demotedFor)
+		l.target.demotedUntil = m.now + demotedFor
+		m.known.changed = true
 	}
 }
 

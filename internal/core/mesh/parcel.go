@@ -15,6 +15,8 @@ const (
 	// that a channel which is only full is not filled further.
 	livePatience = 800 * time.Millisecond
 	maxDoublings = 3
+	// The wait is also at least so many times as long as answers have lately taken.
+	lagFactor = 3
 	// Once a live write is copied, its other holders get this long.
 	holderPatience = 5 * time.Second
 	// A part of a backlog or a photo may wait its turn at the hub behind every other phone's.
@@ -98,13 +100,21 @@ func (m *Mesh) takeProof(p *parcel, reply wire.Reply) (proved bool) {
 	if a.copied.Covers(p.ids) {
 		p.via.route.strikes = 0
 		if p.lane == liveLane {
-			m.noteLag(p.via, m.running-p.sentAt)
+			a.noteLag(m.running - p.sentAt)
 		}
 		if m.running-p.sentAt <= livePatience {
 			a.timeouts = 0
 		}
 	}
 	return true
+}
+
+// noteLag takes the time that one answer took. The estimate rises at once, and falls by halves.
+func (a *author) noteLag(took time.Duration) { a.lag = max(took, a.lag/2) }
+
+// patience is how long a live parcel may take to be copied before it goes through another hub.
+func (a *author) patience() time.Duration {
+	return min(max(livePatience, lagFactor*a.lag)<<min(a.timeouts, maxDoublings), livePatience<<maxDoublings)
 }
 
 // watchParcels gives up on the holders that have not answered in time. The next call of offer then looks for others.

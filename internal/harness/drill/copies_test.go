@@ -7,9 +7,9 @@ import (
 )
 
 // outage loses two phones after ten minutes with no server, in which they made about 400 writes.
-func outage(t *testing.T, fields string, more ...string) *drill.Report {
+func outage(t *testing.T, fields string, timeline ...string) *drill.Report {
 	t.Helper()
-	timeline := append(more, destroyed, `{"at_s": 600, "do": "phone_lost", "phones": "1,3"}`, `{"at_s": 630, "do": "server_starts"}`)
+	timeline = append(timeline, destroyed, `{"at_s": 600, "do": "phone_lost", "phones": "1,3"}`, `{"at_s": 630, "do": "server_starts"}`)
 	return pass(t, drill.Options{Scenario: small(t, `"run_s": 700, `+fields, timeline...)})
 }
 

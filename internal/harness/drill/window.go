@@ -41,8 +41,8 @@ func (w *window) end(s *stage.Stage) error {
 	return nil
 }
 
-// outageWindowEnd is when the measured stretch of the outage ends: at the step that closes the longest quiet spell
-// with no server. Whatever that step does, it finds the phones copying at their real pace. If steps come so thick
+// outageWindowEnd is when the measured stretch of the outage ends: just before the step that closes the longest quiet
+// spell with no server. Whatever that step does, it finds the phones copying at their real pace. If steps come so thick
 // that the stretch would begin before the outage, it is moved later. ok is false if no outage is long enough.
 func outageWindowEnd(s *scenario.Scenario) (end float64, ok bool) {
 	longest := 0.0
@@ -62,7 +62,7 @@ func outageWindowEnd(s *scenario.Scenario) (end float64, ok bool) {
 		for i, t := range times[1:] {
 			if quiet := t - times[i]; quiet > longest {
 				longest = quiet
-				end = max(t, earliest)
+				end = max(t-leadS, earliest)
 			}
 		}
 	}

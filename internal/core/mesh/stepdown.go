@@ -1,0 +1,44 @@
+package mesh
+
+import "time"
+
+// A hub whose radio is too slow for its members fills the channel for everyone. No server may have measured it, or it may
+// have been carried to the edge of the range since. Members cannot tell which hub is to blame, as every answer is then late.
+// So a busy hub times its own holders, and steps down by calling itself slow.
+const (
+	// It does so once every batch for slowSpell has taken longer than slowAnswer. A good hub is that busy for about five
+	// seconds, as 180 phones dial it.
+	slowAnswer = 600 * time.Millisecond
+	slowSpell  = 10 * time.Second
+	// A hub with fewer members than this is not what fills the channel.
+	busyMembers = 24
+	// If so many hubs have stepped down already, the channel is simply too narrow, and another move would only add handshakes.
+	maxStepDowns = 2
+)
+
+// timeBatch notes that a holder has answered its oldest batch, and steps down if it is time to.
+func (m *Mesh) timeBatch(holder *link) {
+	h, s := &m.hub, holder.seat
+	if len(s.batches) == 0 {
+		return
+	}
+	sent := s.batches[0]
+	s.batches = s.batches[1:]
+	switch {
+	case holder.twin != nil: // that answer did not cross the air
+	case m.running-sent <= slowAnswer:
+		h.slowSince = 0
+	case h.slowSince == 0:
+		h.slowSince = m.running
+	case m.running-h.slowSince > slowSpell && len(h.members) >= busyMembers && !m.self.Slow && m.known.steppedDown < maxStepDowns:
+		m.self.Slow = true
+		h.crew.told, h.crew.tellAt = nil, 0 // so that every member hears at once
+	}
+}
+
+// leaveSlowHub leaves a hub that was taken for a fast one, and now says that it is slow. If there is no better one, it is
+// dialled again.
+func (m *Mesh) leaveSlowHub(l *link) {
+	m.known.steppedDown++
+	m.close(l)
+}
