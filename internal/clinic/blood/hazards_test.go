@@ -145,6 +145,14 @@ func TestPlasmaUnderTheSameNumberNeverHidesRedCells(t *testing.T) {
 	}
 }
 
+func TestPlasmaUnderTheSameNumberNeverPutsOffTheExpiryOfRedCells(t *testing.T) {
+	s := stocked()
+	s.Write(1, "G1", "blood_receive", `{"group":"O-","product":"plasma","expires":"2026-12-01"}`)
+	s.Now = s.Now.Add(48 * time.Hour)
+	s.Write(1, "P G1", "transfusion", `{}`)
+	wantOpen(t, s, "P", "had expired")
+}
+
 func TestEachFormWarnsOfWhatIsWrongWithItsUnit(t *testing.T) {
 	s := stocked()
 	s.Write(1, "P G1", "transfusion", `{}`)

@@ -74,13 +74,13 @@ func contentsOf(h record.History) contents {
 	var k record.Knowledge
 	named := giving(productOf)
 	c := contents{groups: k.Current(giving(groupOf)), products: k.Current(named), expiries: k.Current(giving(statedExpiry))}
-	// A receipt with a new product is more likely to be of another bag than to correct the first. So it replaces no product,
-	// until a further receipt repeats one of them.
+	// A receipt with a new product is more likely to be of another bag than to correct the first. So it replaces nothing,
+	// until a further receipt repeats one of the products.
 	confirms := func(r *record.Record) bool {
 		return !slices.Contains(record.Tail(c.products, record.LeastReach), r) && productOf(r) == productOf(c.products.Last())
 	}
 	if named.Differ(productOf) && !slices.ContainsFunc(named, confirms) {
-		c.products = named
+		return contents{groups: giving(groupOf), products: named, expiries: giving(statedExpiry)}
 	}
 	return c
 }

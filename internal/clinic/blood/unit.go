@@ -136,7 +136,10 @@ func (s Site) unit(b *bag) *Unit {
 	if len(u.Patients) > 1 {
 		in.Raise(record.AlertUnit, sharedHeadline(b.key), h.Of(record.KindTransfusion), recipient).Remedy = "Correct the transfusion that is wrong to settle it."
 	} else if current := claims(h.Of(record.CustodyKinds...)); current.Differ(func(r *record.Record) string { return whoseBand(r, onePatient) }) {
-		in.Raise(record.AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
+		alert := in.Raise(record.AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
+		if !u.InStock() {
+			alert.Remedy = "Correct the record that is wrong to settle it."
+		}
 	}
 	b.contents.raiseDisputes(in, b.key)
 	doubtfulLabels(in, b)
