@@ -1,9 +1,7 @@
 package sim_test
 
 import (
-	"fmt"
 	"os"
-	"strings"
 	"testing"
 
 	"lifeboat/internal/harness/sim"
@@ -11,7 +9,7 @@ import (
 
 // In these stories the seed picks what is damaged or who gets a copy, so one seed may miss the case.
 func TestStoriesWithManySeeds(t *testing.T) {
-	for name, seeds := range map[string]struct{ first, count int }{
+	for name, seeds := range map[string]struct{ first, count uint64 }{
 		"closing-with-records-of-a-term-with-no-opening": {1, 40},
 		"leaver-with-a-void-index":                       {86010662, 10},
 	} {
@@ -22,8 +20,7 @@ func TestStoriesWithManySeeds(t *testing.T) {
 				t.Fatal(err)
 			}
 			for seed := seeds.first; seed < seeds.first+seeds.count; seed++ {
-				reseeded := strings.Replace(string(story), fmt.Sprint("seed=", seeds.first), fmt.Sprint("seed=", seed), 1)
-				if _, err := sim.Play(reseeded, nil); err != nil {
+				if _, err := sim.Play(sim.WithSeed(string(story), seed), nil); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}

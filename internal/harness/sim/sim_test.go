@@ -18,7 +18,8 @@ func TestStories(t *testing.T) {
 	if err != nil || len(files) == 0 {
 		t.Fatal("no stories", err)
 	}
-	for _, file := range files {
+	ofMutants, _ := filepath.Glob("testdata/mutants/*.txt") // the product itself must pass these
+	for _, file := range append(files, ofMutants...) {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
 			t.Parallel()
 			story, err := os.ReadFile(file)

@@ -25,6 +25,19 @@ var (
 // protocol changes, so a seed that no longer catches its mutant costs a search, and is no failure.
 const seedsFile = "testdata/mutant-seeds.json"
 
+// A mutant that no drawn schedule up to this seed catches is rare, and after a drift a search might miss it altogether. So
+// its shortened story is stored too. That is played with storySeeds seeds before any search.
+const (
+	rareFrom   = 300
+	storySeeds = 100
+)
+
+var notWord = regexp.MustCompile(`\W+`)
+
+func storyFile(mutant string) string {
+	return filepath.Join("testdata", "mutants", notWord.ReplaceAllString(mutant, "-")+".txt")
+}
+
 // Without -mutants this only checks that each edit still fits the source.
 func TestTurningOffARuleIsCaught(t *testing.T) {
 	stored := readSeeds(t)
@@ -40,7 +53,15 @@ func TestTurningOffARuleIsCaught(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			seed := catch(t, buildSoak(t, overlay), mutant.breaks, stored[mutant.name])
+			soak := buildSoak(t, overlay)
+			if seed, _ := search(t, soak, mutant.breaks, "-story", storyFile(mutant.name), "-n", fmt.Sprint(storySeeds)); seed != 0 {
+				return
+			}
+			seed := catch(t, soak, mutant.breaks, stored[mutant.name])
+			if *updateSeeds && seed > rareFrom {
+				story, _ := exec.Command(soak, "-shrink", fmt.Sprint(seed)).Output() // it exits with the story's failure
+				save(t, ".", storyFile(mutant.name), story)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			found[mutant.name] = seed
@@ -51,23 +72,30 @@ func TestTurningOffARuleIsCaught(t *testing.T) {
 // catch returns a seed with which a build of the soak breaks the promise.
 func catch(t *testing.T, soak string, promise error, likely uint64) uint64 {
 	t.Helper()
-	broken := "s: " + promise.Error() + ":"
-	failure := regexp.MustCompile(`seed (\d+): .*` + broken + `.*`)
-	var out []byte
-	for _, seeds := range []struct{ first, count uint64 }{{max(likely, 1), 1}, {1, uint64(*mutantSeeds)}} {
-		search := exec.Command(soak, "-first", fmt.Sprint(seeds.first), "-n", fmt.Sprint(seeds.count), "-until", broken)
-		// Many mutants are searched at once, and each would otherwise take every core.
-		search.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(6, runtime.GOMAXPROCS(0))))
-		// The soak exits with an error when it catches the mutant, so its output is what tells.
-		out, _ = search.CombinedOutput()
-		if caught := failure.FindSubmatch(out); caught != nil {
-			t.Logf("%.200s", caught[0])
-			seed, _ := strconv.ParseUint(string(caught[1]), 10, 64)
-			return seed
-		}
+	seed, out := search(t, soak, promise, "-first", fmt.Sprint(max(likely, 1)), "-n", "1")
+	if seed == 0 {
+		seed, out = search(t, soak, promise, "-n", fmt.Sprint(*mutantSeeds))
 	}
-	t.Fatalf("not caught:\n%.2000s", out)
-	return 0
+	if seed == 0 {
+		t.Fatalf("not caught:\n%.2000s", out)
+	}
+	return seed
+}
+
+// search runs a build of the soak until it breaks the promise. It returns the seed that did so, or zero, and the output.
+func search(t *testing.T, soak string, promise error, args ...string) (seed uint64, out []byte) {
+	t.Helper()
+	broken := "s: " + promise.Error() + ":"
+	command := exec.Command(soak, append(args, "-until", broken)...)
+	// Many mutants are searched at once, and each would otherwise take every core.
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(6, runtime.GOMAXPROCS(0))))
+	// The soak exits with an error when it catches the mutant, so its output is what tells.
+	out, _ = command.CombinedOutput()
+	if caught := regexp.MustCompile(`seed (\d+): .*` + broken + `.*`).FindSubmatch(out); caught != nil {
+		t.Logf("%s: %.200s", args[0], caught[0])
+		seed, _ = strconv.ParseUint(string(caught[1]), 10, 64)
+	}
+	return seed, out
 }
 
 func buildSoak(t *testing.T, overlay string) string {

@@ -25,6 +25,7 @@ func main() {
 	first := flag.Uint64("first", 1, "the first seed")
 	count := flag.Uint64("n", 100_000, "how many seeds to play")
 	until := flag.String("until", "", "stop at the first failure that has these `words`")
+	story := flag.String("story", "", "play the story in this `file` with each seed, in place of drawn ones")
 	draw := flag.Uint64("draw", 0, "print the story of this `seed`")
 	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
 	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
@@ -41,8 +42,10 @@ func main() {
 		err = printShortest(*shrink)
 	case *traces:
 		printTraces(*first, *count)
+	case *story != "":
+		err = soakStory(*story, *first, *count, *until)
 	default:
-		err = soak(*first, *count, *until)
+		err = soak(sim.Draw, *first, *count, *until)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -93,9 +96,17 @@ func (t *tally) add(w *sim.World) {
 	}
 }
 
+func soakStory(name string, first, count uint64, until string) error {
+	story, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	return soak(func(seed uint64) string { return sim.WithSeed(string(story), seed) }, first, count, until)
+}
+
 // soak stops early at a failure that has some words, unless there are none. An interrupt stops it too, and
 // it then reports on the schedules that it has played.
-func soak(first, count uint64, until string) error {
+func soak(storyOf func(seed uint64) string, first, count uint64, until string) error {
 	reached := tally{cases: map[sim.Case]int{}}
 	var next, played, failures atomic.Uint64
 	var workers sync.WaitGroup
@@ -106,7 +117,7 @@ func soak(first, count uint64, until string) error {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < count && interrupted.Err() == nil; n = next.Add(1) - 1 {
 				played.Add(1)
-				if w, err := sim.Play(sim.Draw(first+n), nil); err == nil {
+				if w, err := sim.Play(storyOf(first+n), nil); err == nil {
 					reached.add(w)
 				} else {
 					failures.Add(1)
