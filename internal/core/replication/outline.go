@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -36,7 +37,7 @@ func (r *Replicator) receipt(like wire.Runs, outlined []event.Span, earlier even
 	if len(outlined) == 0 {
 		return indexes
 	}
-	var outlines []func() (run.Outline, error)
+	var outlines []func(*wire.Runs) error
 	for _, stretch := range outlined {
 		outlines = append(outlines, r.outline(stretch))
 	}
@@ -46,26 +47,30 @@ func (r *Replicator) receipt(like wire.Runs, outlined []event.Span, earlier even
 			return nil, err
 		}
 		m := built.(*wire.Runs)
-		for _, build := range outlines {
-			outline, err := build()
-			if err != nil {
+		for _, addTo := range outlines {
+			if err := addTo(m); err != nil {
 				return nil, err
 			}
-			m.Outlines = append(m.Outlines, outline)
 		}
 		return m, nil
 	}}
 }
 
-// outline returns a function that may run on any goroutine.
-func (r *Replicator) outline(stretch event.Span) func() (run.Outline, error) {
+// outline returns a function, safe on any goroutine, that adds a stretch to a receipt. If the server has put a note on any of
+// the writes, their author's outbox no longer has their bytes, so it adds their index in place of an outline.
+func (r *Replicator) outline(stretch event.Span) func(*wire.Runs) error {
 	read, _ := r.history.Ledger.Reader(stretch)
 	signer := r.sealer.Signer()
-	return func() (run.Outline, error) {
+	return func(m *wire.Runs) error {
 		entries, err := read()
 		if err != nil || len(entries) != stretch.Len() {
-			return run.Outline{}, cmp.Or(err, ledger.ErrStale)
+			return cmp.Or(err, ledger.ErrStale)
 		}
-		return signer.Outline(entries), nil
+		if slices.ContainsFunc(entries, func(e event.Entry) bool { return e.Fields != "" && e.AsWritten().Fields != e.Fields }) {
+			m.Runs = slices.Concat(m.Runs, signer.SealAll(entries, run.Naming, codec.Quick))
+		} else {
+			m.Outlines = append(m.Outlines, signer.Outline(entries))
+		}
+		return nil
 	}
 }

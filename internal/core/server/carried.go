@@ -119,7 +119,7 @@ func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool)
 		}
 		return holders.ForReview
 	}
-	// The author may have met a later term than its holder has. A stamp in this one would come before what it had seen.
+	// The author may have met a later term, whose opening its holder has lost. A stamp in this one would come before what it had seen.
 	if s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential) {
 		s.closeTerm()
 		return holders.Declined
