@@ -34,13 +34,17 @@ The drill's own workload names no stays, and its figures do not show that.
 - **Acknowledging `stay` accepts the chart as it reads.** Otherwise every patient whom staff had dismissed under 0.6.0 would be back on a board.
 - **A discharge that is dated ahead is a plan.** Ending the stay when that time comes would need a clock in the fold, so a stored summary could go stale, and transport is often late.
 - **No fold reads only some kinds of a patient's records,** but for finding what is struck or merged. Boards and lists skipped doses and vital signs, and needed a second reading to agree with the chart.
-  Now all start from one outline, and a board skips only the drugs of those who have left.
+  Now all start from one outline.
 
 ## Wrong guesses
 
 - To sort first listed every doubtful record. Phones drop old vital signs, so they listed other records than the server. Vital signs are now listed only if there is nothing else, and any filing covers them.
 - A record whose body was missing first counted as care. Staff could then have filed as paperwork an arrival that they could not read. A missing move also seemed to dispute a discharge.
 - Care on any merged wristband, before a discharge with no time, first went under To sort. That brought back every patient with one mistyped record. It now does only after six quiet hours.
+- The first version still weighed which story was likelier where dates and typing disagreed, and trusted a clock by how near it was to its stamp. So a chart could change once it was stamped.
+  One pass now gives each discharge the arrivals that surely precede it, and leaves the rest open and under To sort. In 2,000 drawn stories that marked only a few more answers.
+- Reading every record of those who had left doubled the processor time of a cold board, from about 1 s to 2 s for 1,000 patients of 300 records, 900 of them discharged.
+  Lists now drop the routine care before a discharge, and read the chart again unless the patient has plainly left. That takes 0.5 to 1.4 s, against 0.7 to 2.1 s for 0.6.0, on a loaded machine.
 - We expected much less code. `clinic/stays` is only a little smaller than what it replaced, with place, triage and death. Records that name no stay can be typed in any order, and finding the doubt takes most of what guessing did.
 
 ## Long charts

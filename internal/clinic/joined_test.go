@@ -175,7 +175,7 @@ func TestAStayThatBeganOnATagIsStillCountedOnceItHasEnded(t *testing.T) {
 	equal(t, "stays", len(staysOf(t, s, "P")), 2)
 }
 
-func TestTwoReturnsFromPaperFollowAForgottenDischarge(t *testing.T) {
+func TestTwoReturnsFromPaperAfterAForgottenDischargeAreToSort(t *testing.T) {
 	s := admitted()
 	s.Now = s.Now.Add(day)
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
@@ -183,5 +183,5 @@ func TestTwoReturnsFromPaperFollowAForgottenDischarge(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"transferred","at":%d}`, ago(s, 3*time.Hour))
 	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
 	p := patient(t, s, "P")
-	equal(t, "back", []any{p.InCare(), len(p.Due), len(staysOf(t, s, "P"))}, []any{true, 0, 3})
+	equal(t, "back", []any{p.InCare(), len(p.Due), len(p.ToSort)}, []any{true, 0, 1})
 }

@@ -10,16 +10,12 @@ import (
 	"lifeboat/internal/clinic/stays"
 )
 
-func TestAReturnFromPaperAdmitsThoughTheLastStayWasTypedWithNoTime(t *testing.T) {
+func TestAReturnFromPaperIsToSortIfTheLastStayWasTypedWithNoTime(t *testing.T) {
 	s := admitted()
 	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 3*time.Hour))
 	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
-	equal(t, "back", careNow(patient(t, s, "P")), noCareYet)
-	s.Write(1, "P", "drug_order", `{"drug":"aspirin","every_h":8,"at":%d}`, ago(s, 50*time.Minute))
 	p := patient(t, s, "P")
-	equal(t, "in care", []any{p.InCare(), len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{true, 1, 0, 2})
-	s.Write(1, "P", "discharge", `{"outcome":"left","at":%d}`, ago(s, 30*time.Minute))
-	equal(t, "gone again", []any{patient(t, s, "P").Discharged, len(staysOf(t, s, "P"))}, []any{"left", 2})
+	equal(t, "back", []any{p.InCare(), len(p.Due), len(p.ToSort)}, []any{true, 0, 1})
 }
 
 func TestAnOrderThatLapsesAsItIsWrittenIsRaised(t *testing.T) {

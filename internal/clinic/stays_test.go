@@ -57,7 +57,11 @@ func TestADischargeEndsTheStayThatItsAuthorSaw(t *testing.T) {
 			s := admitted()
 			before(s)
 			stays := len(staysOf(t, s, "P"))
-			s.Write(3, "P", "discharge", `{"outcome":%q,"at":%d}`, outcome, ago(s, time.Hour))
+			stay := "" // a later stay's must name it, or it could be the earlier discharge typed again
+			if stays > 1 {
+				stay = patient(t, s, "P").Stay.String()
+			}
+			s.Write(3, "P", "discharge", `{"outcome":%q,"at":%d,"stay":%q}`, outcome, ago(s, time.Hour), stay)
 			p := patient(t, s, "P")
 			equal(t, outcome+" after "+name, []any{p.Discharged, p.InCare(), len(p.Due), alertKinds(p), len(staysOf(t, s, "P"))},
 				[]any{outcome, false, 0, []string(nil), stays})

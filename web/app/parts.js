@@ -69,8 +69,10 @@ export function patientHeading(patient) {
   const { key, sex, age, blood_group, group_withheld, place, discharged } = patient;
   const wards = patient.rivals && [...new Set(patient.rivals.map((rival) => wardName(rival.place.ward)))].join(" or ");
   const where = discharged
-    ? `Discharged: ${discharged}`
-    : dotted(wardName(place.ward), place.bed && `bed ${place.bed}`);
+    ? `Discharged: ${discharged}${patient.to_sort ? ", and may be back" : ""}`
+    : patient.claimed
+      ? bedOf(patient, "")
+      : dotted(wardName(place.ward), place.bed && `bed ${place.bed}`);
   const group = group_withheld ? "group in doubt" : blood_group && `group ${blood_group}`;
   return h(
     "div",

@@ -186,6 +186,12 @@ test("returns, paperwork and To sort", async (t) => {
 
     await send("P-3", "drug_order", { drug: "amoxicillin", every_h: 8 });
     await a.sees("Discharged, and may be back");
+    await a.openChart("P-3");
+    await a.sees("Discharged: home, and may be back");
+    await a.press("Summary");
+    await a.sees("Summary of care");
+    await a.sees("or were written since");
+    await a.press("Ward");
     await a.press("Last stay's paperwork");
     await a.sees("2 patients");
     await eventually(async () => assert.equal((await site.api("board")).patients.length, 2));
@@ -218,7 +224,7 @@ test("returns, paperwork and To sort", async (t) => {
     await a.sees("Lab: test Hb, value 6.1");
     await a.press("Correct");
     await a.sees("What was wrong");
-    assert.match(await shown(a), /Lina[^]*age 34[^]*\(written /);
+    assert.match(await shown(a), /Lina[^]*or Ward A, bed 7[^]*age 34[^]*\(written /);
     await picture("correct");
   });
 

@@ -3,7 +3,6 @@ package stays
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"lifeboat/internal/clinic/record"
 )
@@ -17,31 +16,28 @@ type dispute struct{ discharge, claim *record.Record }
 // Some may turn out to hold only paperwork.
 func (c *Chart) divide() []*Stay {
 	arrivals, discharges := c.arrivalsAndDischarges()
-	// following[i] has the discharges that come after exactly i of the arrivals.
-	following := make([]record.History, len(arrivals)+1)
+	var all []*Stay
+	var previous *record.Record
+	add := func(arrived int, end *record.Record) {
+		period := &Stay{arrivals: arrivals[:arrived], Discharge: end}
+		period.mayBePaperwork = previous != nil && !c.surelyReturn(period.arrivals, previous)
+		for _, r := range period.arrivals {
+			c.bounds[r] = len(all)
+		}
+		c.bounds[cmp.Or(end, c.Death)] = len(all)
+		all = append(all, period)
+		arrivals = arrivals[arrived:]
+		previous = end
+	}
 	for _, discharge := range discharges {
-		i := c.arrivalsEndedBy(discharge, arrivals, following)
-		if earlier := following[i].Last(); earlier != nil && c.names.named(discharge) != nil && c.knew(discharge, earlier) {
-			continue // it restates how a stay ended, and says nothing of what has happened since
-		}
-		following[i] = append(following[i], discharge)
-	}
-	all := []*Stay{{}}
-	for i, discharges := range following {
-		if i > 0 {
-			open := all[len(all)-1]
-			open.arrivals = append(open.arrivals, arrivals[i-1])
-			c.bounds[arrivals[i-1]] = len(all) - 1
-		}
-		for _, discharge := range discharges {
-			all[len(all)-1].Discharge = discharge
-			c.bounds[discharge] = len(all) - 1
-			all = append(all, &Stay{})
+		ended := c.arrivalsEndedBy(discharge, arrivals, previous == nil)
+		named := c.names.named(discharge)
+		namesEnded := named != nil && !slices.Contains(record.Head(arrivals, record.LeastReach), named)
+		if restates := ended == 0 && namesEnded && previous != nil && c.knew(discharge, previous); !restates {
+			add(ended, discharge)
 		}
 	}
-	if c.Death != nil {
-		c.bounds[c.Death] = len(all) - 1
-	}
+	add(len(arrivals), nil)
 	return all
 }
 
@@ -147,70 +143,53 @@ func (c *Chart) unseenArrival(before record.History, discharge *record.Record) *
 	return slices.DeleteFunc(unseen, func(r *record.Record) bool { return knownWard == "" || SameWard(r.Field("ward"), knownWard) }).Last()
 }
 
-// arrivalsEndedBy gives how many of the arrivals come before a discharge. It is told where the earlier discharges have been put.
-func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.History, following []record.History) int {
-	ended := sort.Search(len(arrivals), func(i int) bool { return c.after(arrivals[i], discharge) })
+// arrivalsEndedBy gives how many of the next arrivals surely come before a discharge. The others are left open.
+func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.History, isFirst bool) int {
 	named := c.names.named(discharge)
-	returns := func(arrival *record.Record) bool {
+	namesOne := slices.Contains(record.Head(arrivals, record.LeastReach), named)
+	mayBeLater := func(arrival *record.Record) bool {
 		if arrival == named || !c.names.isNew(arrival) {
-			return c.mayFollow(arrival, discharge)
+			mayBeForgotten := c.mayFollow(arrival, discharge) || !discharge.DoneEarlier() && c.typedAfter(arrival, discharge)
+			return c.after(arrival, discharge) || mayBeForgotten && (!namesOne || c.after(arrival, named))
 		}
-		return c.names.filed[arrival] != nil || c.knew(arrival, discharge) || named != nil && c.after(arrival, named)
+		return c.after(arrival, discharge) || c.knew(arrival, discharge) || named != nil && c.after(arrival, named) ||
+			c.names.filed[arrival] != nil && !c.knew(discharge, arrival)
 	}
-	// A return may be dated before an arrival of the last stay that was typed with no time.
-	for i := ended - 2; i >= max(ended-record.LeastReach, 0) && len(following[i+1]) == 0 && len(following[ended]) == 0; i-- {
-		if back := arrivals[i]; c.names.isNew(back) && c.typedAfter(back, discharge) && returns(back) {
-			copy(arrivals[i:], arrivals[i+1:ended])
-			arrivals[ended-1] = back
-		}
+	ended := slices.IndexFunc(arrivals, mayBeLater)
+	if ended < 0 {
+		return len(arrivals)
 	}
-	for n := 0; ended > 0 && n < record.LeastReach && returns(arrivals[ended-1]); n++ {
-		ended--
+	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
+	next := arrivals[0]
+	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (next == named || isFirst && c.opensChart(next)) {
+		c.typedUp[discharge] = true
+		return 1
 	}
-	if ended == 0 && len(following[0]) == 0 {
-		// A return that was typed with its time can be dated before a first arrival that was typed with none.
-		typedFirst := slices.IndexFunc(record.Head(arrivals, record.LeastReach), func(r *record.Record) bool { return c.typedAfter(discharge, r) })
-		if typedFirst > 0 && !arrivals[typedFirst].DoneEarlier() {
-			copy(arrivals, append(record.History{arrivals[typedFirst]}, arrivals[:typedFirst]...))
-		}
-	}
-	if ended == len(arrivals) || c.names.filed[arrivals[ended]] != nil || !c.typedAfter(discharge, arrivals[ended]) {
-		return ended
-	}
-	// The discharge is dated before an arrival that was typed first. If no stay was open for it to end, it ends that arrival's.
-	own := slices.Index(record.Head(arrivals[ended:], record.LeastReach), named)
-	if earlier := following[ended].Last(); earlier == nil {
-		if ended > 0 || c.caredBefore(discharge, arrivals[0], nil) {
-			return ended
-		}
-	} else if own < 0 && discharge.At()-earlier.At() < arrivals[ended].At()-discharge.At() {
-		return ended // it may be the earlier discharge, typed again
-	} else if c.caredBefore(discharge, arrivals[ended], earlier) {
-		return ended
-	}
-	c.typedUp[discharge] = true
-	return ended + 1 + max(own, 0)
+	return ended
 }
 
-// caredBefore reports whether a discharge can end care that was typed before the next arrival, and given since any earlier discharge.
-func (c *Chart) caredBefore(discharge, arrival, earlier *record.Record) bool {
-	return slices.ContainsFunc(record.Head(c.history, record.Reach(len(c.history))), func(r *record.Record) bool {
-		return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) && !c.after(r, discharge) && (earlier == nil || c.after(r, earlier))
-	})
+// opensChart reports whether an arrival was typed before any care.
+func (c *Chart) opensChart(arrival *record.Record) bool {
+	return !slices.ContainsFunc(c.history, func(r *record.Record) bool { return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) })
 }
 
-// surelyReturns reports whether the first arrival after a discharge can only be a return, and not that stay's paperwork.
-func (c *Chart) surelyReturns(arrival, discharge *record.Record) bool {
-	named := c.names.named(discharge)
-	switch {
-	case c.names.filed[arrival] != nil:
-		return true
-	case c.Unaware(arrival, discharge) && (clockUnchecked(arrival) || clockUnchecked(discharge)):
-		return false // only their clocks put the two in order
-	case named == arrival:
-		return false // the discharge names this stay, and is dated before it
-	case c.names.isNew(arrival):
-		return c.after(arrival, discharge) || c.knew(arrival, discharge) || c.knew(discharge, arrival)
+// surelyReturn reports whether the arrivals that follow a discharge are a return beyond doubt. They are if staff have said so,
+// or if their dates and their typing agree on it.
+func (c *Chart) surelyReturn(arrivals record.History, discharge *record.Record) bool {
+	if len(arrivals) == 0 || c.names.filed[arrivals[0]] != nil {
+		return len(arrivals) > 0
 	}
-	return c.after(arrival, discharge) && (arrival.DoneEarlier() || c.typedAfter(arrival, discharge))
+	for _, arrival := range arrivals {
+		dated, typed := c.after(arrival, discharge), c.typedAfter(arrival, discharge)
+		aware := c.knew(arrival, discharge) || c.knew(discharge, arrival) || !c.Unaware(arrival, discharge)
+		switch {
+		case arrival != arrivals[0] && typed:
+		case !aware && arrival.Band() == discharge.Band(), c.names.named(discharge) == arrival:
+			return false
+		case aware && c.names.isNew(arrival):
+		case !dated || !typed && !arrival.DoneEarlier():
+			return false
+		}
+	}
+	return true
 }

@@ -83,7 +83,7 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	if end := periods[at].Discharge; end != nil && c.after(r, end) && !c.knew(r, end) {
 		at, _ = c.periodByTime(r, periods)
 		back := periods[at].arrivals
-		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.after(r, back[0]) && !clockUnchecked(r)
+		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0])
 	}
 	return at, sure || !showsPresence(r)
 }
@@ -102,11 +102,8 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 		}
 		return at, !present
 	}
-	if at > 0 && !c.surelyReturns(period.arrivals[0], periods[at-1].Discharge) {
+	if period.mayBePaperwork {
 		return at, !present
-	}
-	if at > 0 && !bounds && clockUnchecked(r) && !r.DoneEarlier() && c.Unaware(r, periods[at-1].Discharge) && !c.WroteAfter(r, period.arrivals[0]) {
-		return at, !present // only its clock says which stay it is of
 	}
 	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
 }
@@ -180,7 +177,6 @@ func (c *Chart) join(periods []*Stay) {
 		movedBack := func(move *record.Record) bool { return c.typedAfter(move, c.Last().Discharge) }
 		isStay := i == 0 || len(period.arrivals) > 0 || slices.ContainsFunc(period.unfiled.Of(record.KindMove), movedBack) ||
 			period.Discharge != nil && len(period.unfiled.Of(record.KindTriage, record.KindMove)) > 0
-		period.mayBePaperwork = i > 0 && (len(period.arrivals) == 0 || slices.Contains(period.unfiled, period.arrivals[0]))
 		period.unfiled = slices.DeleteFunc(period.unfiled, settled)
 		period.Doubtful = slices.DeleteFunc(slices.Clone(period.unfiled), isVitals)
 		if end := period.Discharge; end != nil {

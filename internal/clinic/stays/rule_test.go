@@ -119,6 +119,7 @@ func TestTheRuleOfStays(t *testing.T) {
 
 		// Paperwork that says so, or whose time says so, brings nobody back.
 		"admit home days red=1 order=1 move=1 dose=1":          "home red",
+		"admit home days readmit=new home=3 readmit@1h":        "home home",
 		"admit home referred=1":                                "transferred",
 		"admit days home@48h move@50h red@49h order@49h":       "home red",
 		"admit days home vitals@1h dose@1h order@1h":           "home",
@@ -126,12 +127,13 @@ func TestTheRuleOfStays(t *testing.T) {
 		"admit red move order home@24h":                        "home red",
 		"admit days move order home@10m":                       "home",
 		"admit days move@3h red home@today":                    "home red",
-		"admit home days readmit red home@1h":                  "home home red",
 		"admit days home@48h tag-vitals@60h merge red=1":       "home red",
 		"admit days home@48h readmit=new red=3 referred@40h=3": "home transferred red",
 
 		// Any other care after a discharge is to sort, and keeps the patient on a board.
 		"admit green home days red":                 "home red on:AB !stay",
+		"admit home days readmit red home@1h":       "home open red on:B !stay",
+		"admit days home home@0s readmit@1h":        "home open on:B !stay",
 		"admit home vitals":                         "home on:AB !stay",
 		"admit home dose":                           "home on:AB !stay",
 		"admit home order":                          "home on:AB !stay",

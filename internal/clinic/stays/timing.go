@@ -80,9 +80,3 @@ func datedByDay(r *record.Record) bool {
 func isPlan(r *record.Record) bool {
 	return (r.Kind == record.KindMove || r.Kind == record.KindDischarge && !Died(r)) && r.DatedAhead()
 }
-
-// clockUnchecked reports whether a record's time is far from its stamp. Its phone was away from the server, or its clock was wrong.
-func clockUnchecked(r *record.Record) bool {
-	apart := r.Entry.Stamped*1000 - r.Time
-	return r.Position.Seq != 0 && max(apart, -apart) > record.CloseCare.Milliseconds()
-}

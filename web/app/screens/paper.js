@@ -33,8 +33,8 @@ const courseEntry = ({ doses, first, last }) =>
 const orderEntry = (order) => line(orderLines(order, dated));
 
 /** @param {Paper} paper */
-function titleOf({ discharged }) {
-  if (discharged === "died") return "Summary of care";
+function titleOf({ discharged, to_sort }) {
+  if (discharged === "died" || (discharged && to_sort)) return "Summary of care";
   return discharged && discharged !== "transferred" ? "Discharge summary" : "Referral summary";
 }
 
@@ -120,7 +120,9 @@ export function paperScreen(key) {
         section("Operations", paper.operations.map(entry)),
         section("Blood given", paper.blood.map(entry)),
         section(
-          paper.discharged ? "Drug orders that were open when the stay ended" : "Open drug orders",
+          paper.discharged
+            ? `Drug orders that were open when the stay ended${paper.to_sort ? ", or were written since" : ""}`
+            : "Open drug orders",
           paper.orders.map(orderEntry),
         ),
         section("Drugs given: the last dose of each", paper.courses.map(courseEntry)),
