@@ -6,7 +6,14 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"lifeboat/internal/harness/drill/scenario"
 )
+
+// harmfulSteps each count as losing the phones that they select. A story leaves two phones unharmed.
+var harmfulSteps = []scenario.Action{
+	scenario.PhoneLost, scenario.PhoneWiped, scenario.PhoneCorrupted, scenario.PhoneRestored, "phone_roster_rots", "operator_revokes",
+}
 
 // withPeers lets the phones of two stories in three copy to each other, and adds spells with no server to those.
 // It has dice of its own, so the rest of a seed's story is the same with or without.
@@ -18,8 +25,10 @@ func withPeers(story string, seed uint64) string {
 	lines := slices.Collect(strings.Lines(story))
 	a.phones = settingsOf(parseLine(lines[0])).founders
 	a.losses = a.phones - 2
-	for _, loss := range []string{"phone_lost", "phone_wiped", "phone_corrupted", "phone_restored", "phone_roster_rots", "operator_revokes "} {
-		a.losses -= strings.Count(story, loss)
+	for _, text := range lines {
+		if l := parseLine(text); slices.Contains(harmfulSteps, l.verb) {
+			a.losses -= len(must(scenario.ParseSelector(l.subject)).List(a.phones))
+		}
 	}
 	lines[0] = fmt.Sprintf("%s native=%s powered=%s\n", strings.TrimSpace(lines[0]), pick(a, "all", "all", a.some()), pick(a, "", a.some()))
 	for range a.IntN(3) {

@@ -78,7 +78,7 @@ func (d *draw) radioTroubles() {
 		}
 	}
 	if d.random.IntN(8) == 0 && len(d.Timeline) < drawnSteps {
-		passing(PhoneFades)(d)
+		passing(oneOf(d, PhoneFades, PhoneFrozen))(d)
 	}
 }
 
