@@ -1,0 +1,12 @@
+package mesh
+
+import "slices"
+
+// InTouch reports whether the phone is linked to another, as its member or as its hub.
+func (m *Mesh) InTouch() bool {
+	return m.hasHub() || slices.ContainsFunc(m.hub.members, func(l *link) bool { return l.twin == nil })
+}
+
+// Alone reports whether the phone has looked for other phones in vain, or knows of none. A phone that is still waiting for
+// its turn to dial is neither alone nor in touch.
+func (m *Mesh) Alone() bool { return !m.working() || !m.InTouch() && !m.hopeful() }
