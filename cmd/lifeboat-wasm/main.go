@@ -43,7 +43,8 @@ func open() (*app.App, error) {
 		return nil, err
 	}
 	return app.Open(app.Config{
-		Store: records, Cache: charts, Erased: records.Erased, Dial: browser.Dial, Origin: js.Global().Get("origin").String(),
-		Zone: js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
+		Store: records, Cache: charts, Erased: records.Erased, Dial: browser.Dial, DialHub: browser.DialHub,
+		Origin: js.Global().Get("origin").String(),
+		Zone:   js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
 	})
 }

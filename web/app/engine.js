@@ -1,4 +1,5 @@
 // The page's side of the Go engine, which runs in a worker.
+import { linkToHub } from "./hub-link.js";
 import { settings } from "./settings.js";
 /** @import { Calls } from "./types.js" */
 
@@ -16,7 +17,7 @@ export const engineFailure = new Promise((resolve) => (report = resolve));
 /** Has the engine compiled. It opens no store until the first call, which only the tab that holds the lock may make. */
 export function loadEngine() {
   worker ??= new Worker("/app/worker/engine.js", { name: settings().store });
-  worker.onmessage = takeAnswer;
+  worker.onmessage = (event) => (event.ports[0] ? linkToHub(event.data.hub, event.ports[0]) : takeAnswer(event));
   worker.onerror = (event) => report(event.message ?? "The engine could not be loaded.");
 }
 

@@ -94,7 +94,7 @@ export function takePress() {
  */
 export function moveTo(next, status) {
   if (status.site !== "") {
-    note({ unsaved: status.local + status.sending });
+    note({ unsaved: status.local + status.sending + status.copies.carried });
   } else {
     change({ sites: Object.fromEntries(otherSites()) });
   }

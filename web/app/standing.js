@@ -46,7 +46,7 @@ function need({ rebuilding, waiting_for, retiring }) {
 
 /** @param {Status} status */
 function serverLine(status) {
-  const { refused, as_of, local, sending } = status;
+  const { refused, as_of } = status;
   const screen = screenMaySleep() ? "Do not let the screen go dark." : "Its screen stays on meanwhile.";
   if (refused && !status.retiring)
     return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
@@ -54,9 +54,22 @@ function serverLine(status) {
     return `This phone's storage is full. It can record nothing, and its charts get nothing new${as_of ? ` after ${when(as_of)}` : ""}. Use paper, and free some space.`;
   if (online) return need(status) && `${need(status)} Keep this app open. ${screen}`;
   if (performance.now() < graceMs) return false;
-  const unsaved = `${count(local + sending, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`;
-  const unsent = local + sending > 0 ? ` ${unsaved}` : " Keep working.";
-  return `No server.${as_of ? ` Charts are as of ${when(as_of)}.` : ""}${unsent}`;
+  return noServerLine(status);
+}
+
+/**
+ * Being in touch keeps this phone's records safer. It brings none of anyone else's to its charts, and must not seem to.
+ * @param {Status} status
+ */
+function noServerLine({ as_of, local, sending, copies }) {
+  const uncopied = local + sending - copies.copied;
+  const sentences = [
+    copies.in_touch ? "No server, but in touch with other phones. Their new records do not show here." : "No server.",
+    copies.alone && "This phone is alone.",
+    as_of && `Charts are as of ${when(as_of)}.`,
+    uncopied > 0 ? `${count(uncopied, "record")} ${sending > 0 ? "may be " : ""}only on this phone.` : "Keep working.",
+  ];
+  return sentences.filter(Boolean).join(" ");
 }
 
 /**

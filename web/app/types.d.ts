@@ -1,7 +1,7 @@
 // What Go's internal/service/app answers, as JSON. Times are Unix milliseconds.
 
 export type Entity = { type: string; key: string };
-export type State = "local" | "stamped" | "safe" | "refused";
+export type State = "local" | "copied" | "stamped" | "safe" | "refused";
 export type Body = Record<string, string | string[] | number | boolean | undefined>;
 export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
 
@@ -26,6 +26,7 @@ export interface Status {
   bytes: number;
   local: number;
   sending: number;
+  copies: { in_touch: boolean; alone: boolean; copied: number; carried: number };
   last?: State;
   inbox: number;
   reading: boolean;

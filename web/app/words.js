@@ -3,7 +3,13 @@ import { when } from "./time.js";
 /** @import { Alert, Chart, State, Summary, Unit } from "./types.js" */
 
 /** @type {Record<State, string>} */
-export const states = { local: "Only on this phone", stamped: "Sending", safe: "Saved", refused: "Not accepted" };
+export const states = {
+  local: "Only on this phone",
+  copied: "On three phones",
+  stamped: "Sending",
+  safe: "Saved",
+  refused: "Not accepted",
+};
 
 /** @type {Record<Unit["fate"], string>} */
 export const fates = {

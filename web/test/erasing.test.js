@@ -3,22 +3,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
+import { storedText } from "./stored.js";
 
 const name = "Zxqvwy";
-
-/** Whether a value in any of the page's databases has the name in it. */
-const stored = `(async () => {
-  const answer = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
-  const values = [];
-  for (const each of await indexedDB.databases()) {
-    const database = await answer(indexedDB.open(each.name));
-    for (const table of database.objectStoreNames) {
-      values.push(...(await answer(database.transaction(table).objectStore(table).getAll())));
-    }
-    database.close();
-  }
-  return (await new Blob(values.flat()).text()).includes("${name}");
-})()`;
 
 test("a revoked phone", async (t) => {
   const site = await Site.found();
@@ -33,10 +20,12 @@ test("a revoked phone", async (t) => {
   for (const colour of ["blue", "green", "white"]) await enrol(colour);
   await red.record("Register", { Wristband: "P-1", Name: name });
   await eventually(() => assert.equal(site.events().length, 1));
-  assert.ok(await red.page.evaluate(stored));
+  assert.ok((await storedText(red.page)).includes(name));
   site.run("revoke", "phone", "red");
 
-  await t.test("deletes its records", () => eventually(async () => assert.ok(!(await red.page.evaluate(stored)))));
+  await t.test("deletes its records", () =>
+    eventually(async () => assert.ok(!(await storedText(red.page)).includes(name))),
+  );
 
   await t.test("has them in none of the browser's files", { todo: "N33" }, async () => {
     await red.restart();

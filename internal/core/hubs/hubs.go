@@ -179,7 +179,11 @@ func (l *List) publish(now time.Duration, shortlist []*listener) {
 // tryOne picks a phone that has not been reached, and another to dial it.
 func (l *List) tryOne(now time.Duration, online []*listener, send func(*clients.Session, wire.Message)) {
 	i := slices.IndexFunc(online, func(one *listener) bool { return !one.Reached && now >= one.tryAt })
-	if i < 0 || len(online) < 2 || now < l.tryAt {
+	if i < 0 || now < l.tryAt {
+		return
+	}
+	dialler := l.diallerFor(online, i)
+	if dialler == nil {
 		return
 	}
 	if _, reached := l.Count(); reached >= plentyReached {
@@ -188,6 +192,19 @@ func (l *List) tryOne(now time.Duration, online []*listener, send func(*clients.
 	target := online[i]
 	target.tryAt, target.retry = now+target.retry, min(2*target.retry, longestRetry)
 	l.tries++
-	dialler := online[(i+1+l.tries%(len(online)-1))%len(online)]
-	send(dialler.session, &wire.TryHub{Hub: target.Self})
+	send(dialler, &wire.TryHub{Hub: target.Self})
+}
+
+// diallerFor chooses who tries the listener at an index. The other listeners take turns. If there are none, browsers do,
+// whose handshakes take more airtime. It returns nil if no other phone is connected.
+func (l *List) diallerFor(online []*listener, target int) *clients.Session {
+	turn := l.tries + 1
+	if others := len(online) - 1; others > 0 {
+		return online[(target+1+turn%others)%len(online)].session
+	}
+	browsers := slices.DeleteFunc(slices.Collect(l.clients.Online), func(c *clients.Session) bool { return c == online[target].session })
+	if len(browsers) == 0 {
+		return nil
+	}
+	return browsers[turn%len(browsers)]
 }

@@ -25,7 +25,7 @@ func init() {
 
 // Limits on where a phone may say that it listens.
 const (
-	MaxAddresses    = 4
+	MaxAddresses    = 5
 	MaxAddressBytes = 64
 )
 

@@ -1,15 +1,20 @@
 package link
 
-import "net"
+import (
+	"net"
+	"sync"
+)
 
 // AnswerDatagrams gives callers that come by UDP the same limits as those that come by TLS. The listener must give one
 // connection for each remote address. Each is passed to serve on a goroutine of its own, with the function that admits it.
-// AnswerDatagrams returns once the listener has been closed.
+// AnswerDatagrams returns once the listener has been closed, and every call of serve has returned.
 func AnswerDatagrams(listener net.Listener, serve func(conn net.Conn, admit func())) {
+	var serving sync.WaitGroup
+	defer serving.Wait()
 	lobby := newLobby(listener)
 	for conn, err := lobby.Accept(); err == nil; conn, err = lobby.Accept() {
 		v := conn.(*corkable).Conn.(*visitor)
-		go serve(datagramVisitor{v}, v.leave)
+		serving.Go(func() { serve(datagramVisitor{v}, v.leave) })
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 	"lifeboat/internal/format/wire"
 )
 
+// mostNetworks is how many IP addresses a hub gives out. One more place is kept for what browsers need.
+const mostNetworks = wire.MaxAddresses - 1
+
 // machineNetworks lists the machine's address on each network that it is connected to.
 func machineNetworks() (networks []netip.Prefix) {
 	adapters, _ := net.Interfaces() // an error is the same as having no network
@@ -40,7 +43,7 @@ func bestAddresses(networks []netip.Prefix, servers []string, port int) (address
 	}
 	slices.SortStableFunc(networks, func(a, b netip.Prefix) int { return cmp.Compare(rank(a), rank(b)) })
 	for _, network := range networks {
-		if network.Addr().IsGlobalUnicast() && len(addresses) < wire.MaxAddresses {
+		if network.Addr().IsGlobalUnicast() && len(addresses) < mostNetworks {
 			addresses = append(addresses, netip.AddrPortFrom(network.Addr(), uint16(port)).String())
 		}
 	}

@@ -8,12 +8,14 @@ import (
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/rtc/direct"
 )
 
 func TestAnAnnouncementGivesBackTheHub(t *testing.T) {
 	hub := wire.Hub{Phone: 0xfe00002a, Addresses: []string{"192.0.2.1:7000", "198.51.100.1:7000"}, Powered: true}
+	hub.Addresses = append(hub.Addresses, direct.Entry{Port: 7000, Fingerprint: direct.Fingerprint{1}}.String())
 	found := []discovery.Found{{Address: "192.0.2.9:1", Text: []string{"phone=x", "powered=1"}}}
-	for _, address := range slices.Repeat(hub.Addresses, 2) {
+	for _, address := range slices.Repeat(hub.Addresses[:2], 2) {
 		found = append(found, discovery.Found{Address: address, Text: append([]string{"v=1"}, textOf(hub)...)})
 	}
 	if got := hubsIn(found); !reflect.DeepEqual(got, []wire.Hub{hub}) {

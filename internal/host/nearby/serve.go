@@ -39,7 +39,7 @@ func (n *Network) keepListening(ctx context.Context, host *phonehost.Host) {
 	}
 }
 
-// listen keeps one socket open, until ctx ends or the phone's servers move onto or off loopback.
+// listen keeps the phone's sockets open, until ctx ends or the phone's servers move onto or off loopback.
 func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 	beyondLoopback := discovery.OnNetwork(host.ServerAddresses())
 	n.beyondLoopback.Store(beyondLoopback)
@@ -56,6 +56,8 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer stop() //nolint:errcheck // it only closes sockets
+	forBrowsers, stopBrowsers := n.answerBrowsers(ip, host)
+	defer stopBrowsers()
 	var current announcement
 	defer current.end()
 	for servers := host.ServerAddresses(); discovery.OnNetwork(servers) == beyondLoopback; servers = host.ServerAddresses() {
@@ -63,7 +65,7 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 		if beyondLoopback {
 			addresses = bestAddresses(machineNetworks(), servers, n.Port)
 		}
-		host.Listening(addresses, n.Powered)
+		host.Listening(append(addresses, forBrowsers...), n.Powered)
 		if self, answers := host.Announcement(); !answers || n.NoMDNS {
 			current.end()
 		} else if text := textOf(self); !slices.Equal(text, current.text) {

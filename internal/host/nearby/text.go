@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/rtc/direct"
 )
 
 // The TXT fields by which others rank a phone as a hub, without connecting to it.
@@ -23,11 +24,15 @@ func textOf(self wire.Hub) []string {
 	if self.Slow {
 		text = append(text, slowField)
 	}
+	if entry, found := direct.FindEntry(self.Addresses); found {
+		text = append(text, entry.String()) // browsers cannot search, so they learn of new hubs through the phones that can
+	}
 	return text
 }
 
 // hubsIn reads announcements. A phone that is announced on several networks is listed once, with each address.
 func hubsIn(announcements []discovery.Found) (hubs []wire.Hub) {
+	forBrowsers := map[int]direct.Entry{} // by the index in hubs
 	for _, found := range announcements {
 		hub := wire.Hub{Powered: slices.Contains(found.Text, poweredField), Slow: slices.Contains(found.Text, slowField)}
 		named := slices.ContainsFunc(found.Text, func(field string) bool {
@@ -42,9 +47,15 @@ func hubsIn(announcements []discovery.Found) (hubs []wire.Hub) {
 			i = len(hubs)
 			hubs = append(hubs, hub)
 		}
-		if known := hubs[i].Addresses; len(known) < wire.MaxAddresses && !slices.Contains(known, found.Address) {
+		if known := hubs[i].Addresses; len(known) < mostNetworks && !slices.Contains(known, found.Address) {
 			hubs[i].Addresses = append(hubs[i].Addresses, found.Address)
 		}
+		if entry, ok := direct.FindEntry(found.Text); ok {
+			forBrowsers[i] = entry
+		}
+	}
+	for i, entry := range forBrowsers {
+		hubs[i].Addresses = append(hubs[i].Addresses, entry.String())
 	}
 	return hubs
 }

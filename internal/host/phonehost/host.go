@@ -36,6 +36,8 @@ type Config struct {
 	Discover func(ctx context.Context) []string
 	// DialPeer, if set, opens links to other phones, so that writes are copied while there is no server.
 	DialPeer transport.Dialer
+	// PeerURLs turns another phone's addresses into those that DialPeer is given. By default each gets "https://".
+	PeerURLs func(addresses []string) []string
 	// FindPeers, if set, searches once for other phones that listen.
 	FindPeers func(ctx context.Context) []wire.Hub
 	// Asleep starts the phone asleep.
@@ -71,6 +73,9 @@ type Host struct {
 func Start(p *phone.Phone, cfg Config) *Host {
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
+	}
+	if cfg.PeerURLs == nil {
+		cfg.PeerURLs = httpsURLs
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	ctx, stop := context.WithCancel(context.Background())

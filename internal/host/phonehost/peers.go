@@ -137,9 +137,9 @@ func (h *Host) dialFirst(ctx context.Context, addresses []string) (first transpo
 	defer cancel()
 	var dials sync.WaitGroup
 	var choosing sync.Mutex
-	for _, address := range addresses {
+	for _, url := range h.cfg.PeerURLs(addresses) {
 		dials.Go(func() {
-			link, err := h.cfg.DialPeer(ctx, "https://"+address)
+			link, err := h.cfg.DialPeer(ctx, url)
 			if err != nil {
 				return
 			}
@@ -155,6 +155,13 @@ func (h *Host) dialFirst(ctx context.Context, addresses []string) (first transpo
 	}
 	dials.Wait()
 	return first
+}
+
+func httpsURLs(addresses []string) (urls []string) {
+	for _, address := range addresses {
+		urls = append(urls, "https://"+address)
+	}
+	return urls
 }
 
 // readPeer feeds the engine from a link until the link fails or ctx ends.

@@ -14,6 +14,7 @@ package rtc
 import (
 	"context"
 	"net"
+	"sync"
 
 	"github.com/pion/transport/v5/udp"
 
@@ -38,14 +39,17 @@ func AnswerBrowsers(address *net.UDPAddr, seed [32]byte, serve func(transport.Ca
 		return direct.Entry{}, nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	go link.AnswerDatagrams(listener, func(conn net.Conn, admit func()) {
+	answer := func(conn net.Conn, admit func()) {
 		// A failed handshake is not logged, since anyone on the network can cause one.
 		_ = runSession(ctx, conn, own, func(opened transport.Link) { serve(caller{opened, admit}) })
-	})
+	}
+	var answering sync.WaitGroup
+	answering.Go(func() { link.AnswerDatagrams(listener, answer) })
 	entry := direct.Entry{Port: uint16(listener.Addr().(*net.UDPAddr).Port), Fingerprint: own.fingerprint}
 	return entry, func() {
 		cancel()
 		_ = listener.Close() // it only closes a socket
+		answering.Wait()
 	}, nil
 }
 

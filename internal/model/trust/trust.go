@@ -30,6 +30,7 @@ const (
 	ForStretch     Purpose = "lifeboat 1 stretch\n"
 	ForPeerProof   Purpose = "lifeboat 1 peer proof\n"
 	ForHolding     Purpose = "lifeboat 1 holding\n"
+	ForHubSeed     Purpose = "lifeboat 1 hub seed\n"
 )
 
 // A Secret is an Ed25519 private key.

@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/rtc/direct"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -43,6 +44,8 @@ type Config struct {
 	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
 	Zone   string // the name of the phone's own time zone
+	// DialHub, if set, opens links to native phones, so that writes are copied while there is no server.
+	DialHub transport.Dialer
 	// Clock times the phone's records. The default is the system's.
 	Clock clock.Source
 }
@@ -93,7 +96,7 @@ func (a *App) start() error {
 	a.void = p.Roster().Void()
 	a.host = phonehost.Start(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
-		Clock: a.cfg.Clock,
+		Clock: a.cfg.Clock, DialPeer: a.cfg.DialHub, PeerURLs: direct.URLs,
 	})
 	return nil
 }

@@ -95,7 +95,8 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline)
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
-	self := a.host.Status().Self.Phone
+	engine := a.host.Status()
+	self := engine.Self.Phone
 	for _, r := range *timeline {
 		page.noteTime(r)
 		if r.ID.Phone == self {
@@ -104,7 +105,7 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 	}
 	outbox := a.outbox()
 	for _, w := range outbox {
-		page.States[w.Event.ID] = w.State
+		page.States[w.Event.ID] = shownState(w, engine)
 	}
 	page.notePictures(*timeline, outbox)
 	return page

@@ -34,6 +34,7 @@ type Status struct {
 	Bytes      int64       `json:"bytes"`
 	Local      int         `json:"local"`
 	Sending    int         `json:"sending"`
+	Copies     Copies      `json:"copies"`
 	Last       event.State `json:"last,omitempty"` // of the latest write
 	Inbox      int         `json:"inbox"`
 	Reading    bool        `json:"reading"`
@@ -61,6 +62,7 @@ func (a *App) status() Status {
 	s.Site = hex.EncodeToString(engine.Site[:])
 	s.Heard = s.Online || engine.Online && (engine.NoRoom || engine.Self.Revoked)
 	s.NoRoom = engine.NoRoom
+	s.Copies = a.copies(engine)
 	needs := a.host.Needs()
 	s.WaitingFor = needs.WaitingFor
 	s.Troubles = int(needs.Troubles)
@@ -80,13 +82,17 @@ func (a *App) status() Status {
 // serving reports whether there is a server that takes writes and answers for charts.
 func serving(engine phone.Status) bool { return engine.Online && engine.Term != 0 }
 
-// notice looks for a sync that has ended, and for a server that has come or gone.
+// notice looks for a sync that has ended, a server that has come or gone, and writes that have been copied.
 func (a *App) notice(engine phone.Status) {
 	if engine.Term != a.pace.term {
 		a.pace.term = engine.Term
 		a.pace.heard = time.Time{}
 		a.pace.synced = time.Time{}
 		a.listed = listed{newest: a.listed.newest}
+		a.version++
+	}
+	if engine.Copied != a.pace.copied { // the engine gives no notice of a stamped write that is copied
+		a.pace.copied = engine.Copied
 		a.version++
 	}
 	if engine.AsOf != a.pace.asOf {

@@ -26,6 +26,7 @@ type pace struct {
 	synced time.Time
 	unread int    // entries
 	lacks  string // as the screens were last told
+	copied int    // writes of the outbox, likewise
 
 	term  event.Term
 	asOf  int64

@@ -31,16 +31,29 @@ function warnings({ phones }) {
   ].map((text) => text && h("p", { class: "lacks caution" }, text));
 }
 
+/** @param {Pick<Status, "online" | "local" | "sending" | "copies">} status */
+function unsavedRows({ online, local, sending, copies: { copied } }) {
+  if (online || copied === 0)
+    return {
+      "Only on this phone": count(local, "record"),
+      [online ? "Sending" : "Maybe only on this phone"]: count(sending, "record"),
+    };
+  return {
+    [sending > 0 ? "Maybe only on this phone" : "Only on this phone"]: count(local + sending - copied, "record"),
+    "On three phones": count(copied, "record"),
+  };
+}
+
 /** @param {Status} status */
-async function facts({ name, ward, online, local, sending, bytes }) {
+async function facts({ name, ward, online, local, sending, copies, bytes }) {
   const [newest, earlier] = (await call("checkpoints")).map(({ code, time }) => `${code}, ${when(time)}`);
   const rows = {
     Site: currentSite()?.name || "Not known yet",
     Name: name,
     Ward: wardName(ward) || "All wards",
     Server: online ? "Connected" : "Not connected",
-    "Only on this phone": count(local, "record"),
-    [online ? "Sending" : "Maybe only on this phone"]: count(sending, "record"),
+    ...unsavedRows({ online, local, sending, copies }),
+    ...(copies.carried > 0 && { "Carried for other phones": count(copies.carried, "record") }),
     "Kept for the site": `${(bytes / 1e6).toFixed(1)} MB`,
     Checkpoint: newest ?? "None yet",
     ...(earlier && { "Before that": earlier }),

@@ -13,7 +13,7 @@ const here = () => currentSite()?.name || "this site";
  * Says what becomes of the current site's records if the phone leaves.
  * @param {Status} status
  */
-function whatStays({ local, sending }) {
+function whatStays({ local, sending, copies }) {
   const unsaved = local + sending;
   return [
     h("p", {}, `The records of ${here()} stay on this phone, apart from any other site's, and you can come back.`),
@@ -23,6 +23,13 @@ function whatStays({ local, sending }) {
         { class: "lacks caution" },
         `${count(unsaved, "record")} not saved yet. They are sent only to ${here()}, and only when you come back to it. ` +
           "If any is of a patient at another site, write it there again.",
+      ),
+    copies.carried > 0 &&
+      h(
+        "p",
+        { class: "lacks caution" },
+        `This phone carries ${count(copies.carried, "record")} for other phones, which ${here()} may need. ` +
+          "Stay until it has a server again, or give its operator this phone's handover file.",
       ),
   ];
 }

@@ -1,4 +1,5 @@
 // Runs the Go engine off the page's thread. Every message is a call, and its answer has the same id.
+// The engine also asks the page for links to hubs: see hub-link.js.
 
 importScripts("../built/wasm_exec.js");
 

@@ -1,6 +1,6 @@
 //go:build js
 
-// Package browser gives the phone engine a disk and a network inside a web worker: IndexedDB and WebSocket.
+// Package browser gives the phone engine a disk and a network inside a web worker: IndexedDB, WebSocket and WebRTC.
 //
 // Whatever waits here must be called from a goroutine of its own, never from a JavaScript callback,
 // since the browser delivers no event until the callback has returned.
