@@ -11,7 +11,7 @@ func printHubs(t table, x *server.Exposure) {
 	const effect = "With no server, each new record would stay only on the phone that made it."
 	switch {
 	case x.Hubs > 0:
-		t.row("hubs\t%s that others have reached can pass on copies while there is no server; browsers do not copy to them", english.Plural(x.Hubs, "phone", ""))
+		t.row("hubs\t%s that others have reached can pass on copies while there is no server", english.Plural(x.Hubs, "phone", ""))
 	case x.Listening > 0:
 		t.row("hubs\tnone: no phone has been reached by another. Check firewalls, and turn off client isolation on the access point.")
 		t.row("\t%s", effect)

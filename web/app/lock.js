@@ -38,7 +38,7 @@ export const changePin = () => choosePin(cancelChange).then(uncover);
  * @param {Status} status
  */
 export function watchLock(status) {
-  const waiting = status.local + status.sending;
+  const waiting = status.local + status.sending + status.copies.carried; // staff go by this before they clear the phone
   fill(unsaved, `${status.name}: ${waiting ? `${count(waiting, "record")} not saved yet` : "all records saved"}`);
   const changingPin = cancelChange.isConnected; // left open, it would let anyone in
   if ((!covered() || changingPin) && idle()) void lock();

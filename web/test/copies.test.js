@@ -140,13 +140,24 @@ test("apps that were closed when the server died hold each other's writes, throu
   await hasWithoutAuthor(site, ["P-1", "P-1"]);
   assert.ok(exported(site).includes(long));
 
-  await t.test("the holder is not erased while the server has too few copies", async () => {
+  /** @param {string} name */
+  function addPhone(name) {
+    const phone = new NativePhone(site, name, "--sync", "2s");
+    t.after(() => phone.destroy());
+  }
+
+  await t.test("a retiring holder is not erased until other phones have what it carries", async () => {
+    addPhone("new-1");
     site.run("retire", "holder");
     await holder.restart();
     await holder.press("More");
     await holder.sees(/Server\s*Connected/);
     await holder.page.waitForTimeout(5_000);
     await holder.sees(/Carried for other phones\s*2 records/);
+    await holder.press("Lock");
+    await holder.sees("holder: 2 records not saved yet");
+    for (const name of ["new-2", "new-3"]) addPhone(name);
+    await holder.sees("This phone has retired");
   });
 });
 
