@@ -8,11 +8,15 @@ import { count, states, when } from "./words.js";
 
 const receiptMs = 4_000;
 const graceMs = 2_000; // for the first connection
+/** A phone that is in touch copies a record well within this time. To count it sooner would shift the screen at each write. */
+const copyingMs = 2_000;
 
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let receiptTimer;
 let evictable = false;
 let online = false;
+/** When the phone was last seen to have no record that is only on itself. */
+let allCopiedAt = -Infinity;
 
 /** Asks the browser never to clear the records when it is short of room. */
 export async function askToPersist() {
@@ -63,11 +67,15 @@ function serverLine(status) {
  */
 function noServerLine({ as_of, local, sending, copies }) {
   const uncopied = local + sending - copies.copied;
+  if (uncopied === 0) allCopiedAt = performance.now();
+  const copying = copies.in_touch && performance.now() - allCopiedAt < copyingMs;
   const sentences = [
     copies.in_touch ? "No server, but in touch with other phones. Their new records do not show here." : "No server.",
     copies.alone && "This phone is alone.",
     as_of && `Charts are as of ${when(as_of)}.`,
-    uncopied > 0 ? `${count(uncopied, "record")} ${sending > 0 ? "may be " : ""}only on this phone.` : "Keep working.",
+    uncopied > 0 && !copying
+      ? `${count(uncopied, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`
+      : "Keep working.",
   ];
   return sentences.filter(Boolean).join(" ");
 }

@@ -86,6 +86,7 @@ test("a browser's writes outlive it, through whichever hubs are left", async (t)
   await t.test("a write is copied", async () => {
     await writeCopied(author, "P-1");
     await author.sees(inTouch);
+    await author.sees("Keep working.");
     await screenshot(author.page, "copies-in-touch");
     assert.deepEqual(await controlsCutOff(author.page), []);
   });

@@ -16,7 +16,7 @@ export function hubsCard({ hubs, listening }) {
     hubs > 0
       ? [
           h("p", {}, h("span", { class: "good" }, count(hubs, "hub")), " can pass copies between phones."),
-          h("p", { class: "quiet" }, "Each has been reached by another phone. Browsers do not copy to hubs."),
+          h("p", { class: "quiet" }, "Each has been reached by another phone."),
         ]
       : [
           h("p", {}, h("span", { class: "warn" }, "No hubs"), ". Each new record would stay only on its own phone."),
