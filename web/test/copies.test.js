@@ -23,8 +23,8 @@ const storedHubs = async (phone) => new Set((await storedText(phone.page)).match
 async function siteWithHubs(t, natives) {
   const site = await Site.found();
   t.after(() => site.destroy());
-  const first = new NativePhone(site, "hub-0", "--powered");
-  const others = Array.from({ length: natives - 1 }, (_, i) => new NativePhone(site, `hub-${i + 1}`));
+  const first = new NativePhone(site, "hub-0", "--powered").start();
+  const others = Array.from({ length: natives - 1 }, (_, i) => new NativePhone(site, `hub-${i + 1}`).start());
   t.after(() => Promise.all([first, ...others].map((hub) => hub.destroy())));
   /** @param {string} name */
   async function enrol(name) {
@@ -121,6 +121,8 @@ test("a browser's writes outlive it, through whichever hubs are left", async (t)
 test("apps that were closed when the server died hold each other's writes, through one hub", async (t) => {
   const { site, first, author, holder } = await siteWithHubs(t, 1);
   await eventually(() => assert.equal(statusOf(site).if_server_died.hubs, 1, "no browser has tried the hub"));
+  const spares = [1, 2, 3].map((n) => new NativePhone(site, `switched-off-${n}`, "--sync", "2s"));
+  t.after(() => Promise.all(spares.map((spare) => spare.destroy())));
   await Promise.all([author.page.close(), holder.page.close()]);
   await site.destroy();
   await Promise.all([author.restart(), holder.restart()]);
@@ -141,14 +143,8 @@ test("apps that were closed when the server died hold each other's writes, throu
   await hasWithoutAuthor(site, ["P-1", "P-1"]);
   assert.ok(exported(site).includes(long));
 
-  /** @param {string} name */
-  function addPhone(name) {
-    const phone = new NativePhone(site, name, "--sync", "2s");
-    t.after(() => phone.destroy());
-  }
-
   await t.test("a retiring holder is not erased until other phones have what it carries", async () => {
-    addPhone("new-1");
+    spares[0]?.start();
     site.run("retire", "holder");
     await holder.restart();
     await holder.press("More");
@@ -157,7 +153,7 @@ test("apps that were closed when the server died hold each other's writes, throu
     await holder.sees(/Carried for other phones\s*2 records/);
     await holder.press("Lock");
     await holder.sees("holder: 2 records not saved yet");
-    for (const name of ["new-2", "new-3"]) addPhone(name);
+    for (const spare of spares.slice(1)) spare.start();
     await holder.sees("This phone has retired");
   });
 });

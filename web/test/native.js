@@ -12,7 +12,7 @@ export class NativePhone {
   #process;
 
   /**
-   * Enrols a phone in ward A, and starts it.
+   * Enrols a phone in ward A. It does not run until it is started.
    * @param {Site} site
    * @param {string} name
    * @param {...string} options For `phone run`.
@@ -22,12 +22,12 @@ export class NativePhone {
     this.options = options;
     const link = site.run("invite", "--name", name, "--ward", "A");
     execFileSync(binary, ["phone", "join", "--data", this.data, link], { stdio: "pipe" });
-    this.start();
     process.on("exit", () => this.#process?.kill("SIGKILL"));
   }
 
   start() {
     this.#process = spawn(binary, ["phone", "run", "--data", this.data, ...this.options], { stdio: "ignore" });
+    return this;
   }
 
   async kill() {

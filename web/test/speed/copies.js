@@ -28,7 +28,7 @@ if (process.argv[2]) site.url = `https://${process.argv[2]}`;
 site.run("init", "--kit", site.kit, "--name", "Ridgeback");
 await site.serve();
 await site.saveAuthority();
-const hub = new NativePhone(site, "hub");
+const hub = new NativePhone(site, "hub").start();
 const author = await Phone.enrol(site, { name: "author", carer: "Amina" });
 const holder = await Phone.enrol(site, { name: "holder", carer: "Ben" });
 await eventually(() => assert.equal(JSON.parse(site.run("status", "--json")).if_server_died.hubs, 1));
