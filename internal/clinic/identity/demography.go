@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -35,13 +34,23 @@ var ageUnits = map[float64][]string{
 	8766:       {"h", "hour", "hours"},
 }
 
-// ageWithSex is how a man's age is often written. Read as months or hours, it would count him as a child.
-var ageWithSex = regexp.MustCompile(`\d\s*[MH]\W*$`)
+// endsWithSex reports whether an age is written as a man's often is, such as "34 M". Read as months or hours, it would
+// count him as a child.
+func endsWithSex(age string) bool {
+	last := strings.LastIndexFunc(age, func(r rune) bool {
+		return r <= unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r) || r == '_')
+	})
+	if last < 0 || age[last] != 'M' && age[last] != 'H' {
+		return false
+	}
+	number := strings.TrimRight(age[:last], " \t\n\f\r")
+	return strings.TrimRight(number, "0123456789") != number
+}
 
 // YearsOf reads an age such as "34", "about 40", "18 months" or "<1".
 func YearsOf(written string) (years float64, ok bool) {
 	const oldest = 130
-	if ageWithSex.MatchString(written) {
+	if endsWithSex(written) {
 		return 0, false
 	}
 	age := strings.TrimSpace(words.Fold(written))

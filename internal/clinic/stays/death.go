@@ -2,9 +2,9 @@ package stays
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
@@ -27,8 +27,17 @@ var (
 	deadThings = strings.Fields("bowel gut intestine tissue skin muscle bone flap graft limb leg arm foot hand toe toes finger fingers space fetus foetus baby")
 )
 
-// sentenceEnd is a full stop before a space or between two words, and not one in 0.30 or n.o.s.
-var sentenceEnd = regexp.MustCompile(`(\.) |\pL\pL(\.)\pL`)
+// firstSentence cuts text at a full stop before a space or between two words, and not at one in 0.30 or n.o.s.
+func firstSentence(text string) string {
+	runes := []rune(text)
+	for i := 0; i+1 < len(runes); i++ {
+		betweenWords := i >= 2 && unicode.IsLetter(runes[i-2]) && unicode.IsLetter(runes[i-1]) && unicode.IsLetter(runes[i+1])
+		if runes[i] == '.' && (runes[i+1] == ' ' || betweenWords) {
+			return string(runes[:i])
+		}
+	}
+	return text
+}
 
 // Died reports whether the record is of a death. Only correcting it undoes that.
 func Died(r *record.Record) bool {
@@ -49,9 +58,7 @@ func saysDied(outcome string) bool {
 		return true
 	}
 	onForm := strings.HasSuffix(first, ":") || strings.HasPrefix(rest, ":") // elsewhere "unknown" may be said of the cause
-	if end := sentenceEnd.FindStringSubmatchIndex(rest); end != nil {
-		rest = rest[:max(end[2], end[4])]
-	}
+	rest = firstSentence(rest)
 	if end := strings.IndexAny(rest, ",;("); end >= 0 {
 		rest = rest[:end]
 	}
