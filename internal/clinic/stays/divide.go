@@ -107,6 +107,7 @@ func (c *Chart) concurrentMove(landmarks record.History, at int) *record.Record 
 		for i, n := at+step, 0; i >= 0 && i < len(landmarks) && n < record.LeastReach; i, n = i+step, n+1 {
 			switch r := landmarks[i]; {
 			case !c.IsAbout(discharge, r.Band()):
+			case r.Kind == record.KindMove && r.DoneEarlier() && c.WroteAfter(r, discharge): // paperwork settles nothing
 			case c.arrives(r, false), r.Kind == record.KindDischarge && c.WroteAfter(discharge, r):
 				return nil
 			case r.Kind == record.KindMove:
@@ -148,6 +149,9 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	named := c.names.named(discharge)
 	namesOne := slices.Contains(record.Head(arrivals, record.LeastReach), named)
 	mayBeLater := func(arrival *record.Record) bool {
+		if arrival != arrivals[0] && c.names.filed[arrival] == nil && c.inNoOrder(arrival, discharge) {
+			return true
+		}
 		if arrival == named || !c.names.isNew(arrival) {
 			mayBeForgotten := c.mayFollow(arrival, discharge) || !discharge.DoneEarlier() && c.typedAfter(arrival, discharge)
 			return c.after(arrival, discharge) || mayBeForgotten && (!namesOne || c.after(arrival, named))

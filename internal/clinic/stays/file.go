@@ -28,7 +28,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 			continue
 		}
 		at, sure := c.periodOf(r, periods)
-		if c.names.filed[r] == nil && c.hasSlowClock(r, periods[at]) {
+		if c.names.filed[r] == nil && c.clocksMayHideReturn(r, periods[at]) {
 			at, sure = at+1, false
 		}
 		periodOf[i] = at
@@ -102,17 +102,21 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 		}
 		return at, !present
 	}
-	if period.mayBePaperwork {
+	if period.mayBePaperwork || at > 0 && c.names.filed[r] == nil && c.inNoOrder(r, periods[at-1].Discharge) {
 		return at, !present
 	}
 	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
 }
 
-// hasSlowClock reports whether care is dated long before an ended stay began, though nobody said that it was done earlier,
-// and the discharge's author had not seen it. It may then really have followed the discharge.
-func (c *Chart) hasSlowClock(r *record.Record, period *Stay) bool {
-	return period.Discharge != nil && len(period.arrivals) > 0 && r.Time < period.arrivals[0].CareTime()-atTheDoor.Milliseconds() &&
-		showsPresence(r) && untimed(r) && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
+// clocksMayHideReturn reports whether care that clocks put in an ended stay may really have followed the discharge, whose author
+// had not seen it. It may if either is misdated, or if the care is dated long before the stay began.
+func (c *Chart) clocksMayHideReturn(r *record.Record, period *Stay) bool {
+	if period.Discharge == nil {
+		return false
+	}
+	tooEarly := len(period.arrivals) > 0 && r.Time < period.arrivals[0].CareTime()-atTheDoor.Milliseconds()
+	doubted := c.inNoOrder(r, period.Discharge) || tooEarly && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
+	return doubted && showsPresence(r) && untimed(r)
 }
 
 // mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge

@@ -63,6 +63,17 @@ func leftBy(discharge *record.Record) int64 {
 	return discharge.CareTime()
 }
 
+// misdated reports whether a record has only its author's clock to date it, and that clock was plainly wrong.
+func misdated(r *record.Record) bool {
+	afterItsStamp := r.Position.Seq != 0 && r.Time > r.Entry.Stamped*1000+record.CloseCare.Milliseconds()
+	return (r.WrongClock || afterItsStamp) && untimed(r)
+}
+
+// inNoOrder reports whether nothing says which of two records came first: neither author knew of the other, and one is misdated.
+func (t timing) inNoOrder(a, b *record.Record) bool {
+	return (misdated(a) || misdated(b)) && t.Unaware(a, b)
+}
+
 func untimed(r *record.Record) bool {
 	_, stated := r.StatedTime()
 	return !stated
