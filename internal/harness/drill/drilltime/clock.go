@@ -2,6 +2,7 @@
 package drilltime
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -30,6 +31,7 @@ type Clock struct {
 	since   time.Time     // when it was last started; zero while it stands
 	skipped float64       // seconds, in all
 	aged    time.Duration // how much skipped time the phones' timeouts have seen
+	heldAt  time.Time     // since when the phones' timers have seen no real time; zero while they do
 	changed chan struct{} // closed, and replaced, when it is started or moved
 }
 
@@ -56,7 +58,20 @@ func (c *Clock) T() float64 {
 func (c *Clock) Now() clock.Now {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return clock.Now{Wall: c.Epoch.Wall(c.read()), Mono: time.Since(c.began) + c.aged}
+	return clock.Now{Wall: c.Epoch.Wall(c.read()), Mono: cmp.Or(c.heldAt, time.Now()).Sub(c.began) + c.aged}
+}
+
+// HoldTimers keeps real time from the phones' timers until release is called, so that only Age moves them.
+func (c *Clock) HoldTimers() (release func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heldAt = time.Now()
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.aged -= time.Since(c.heldAt)
+		c.heldAt = time.Time{}
+	}
 }
 
 // Offset is how far the scenario's calendar is ahead of the machine's.

@@ -37,6 +37,12 @@ func (s *Stage) AwaitCopies(ctx context.Context) error {
 	if len(phones) < 2 {
 		return nil
 	}
+	longestWait := copyStep
+	if len(live) == 0 {
+		// A holder checks hours of writes in one go here. If that time counted, its hub would take it for gone.
+		defer s.Clock.HoldTimers()()
+		longestWait = copyPatience
+	}
 	var last copyProgress
 	var changed time.Duration
 	for began, stepped := time.Now(), time.Duration(0); !s.Air.Exhausted(); {
@@ -53,7 +59,7 @@ func (s *Stage) AwaitCopies(ctx context.Context) error {
 			return nil
 		}
 		stepped += s.age(copyStep)
-		if err := s.awaitQuiet(ctx, phones); err != nil {
+		if err := s.awaitQuiet(ctx, phones, longestWait); err != nil {
 			return err
 		}
 	}
@@ -83,12 +89,12 @@ func progressOf(phones []*Phone) (sum copyProgress) {
 	return sum
 }
 
-// awaitQuiet has the phones look at their timers, and waits until they have nothing more to say, or a step has passed.
-func (s *Stage) awaitQuiet(ctx context.Context, phones []*Phone) error {
+// awaitQuiet has the phones look at their timers, and waits until they have nothing more to say.
+func (s *Stage) awaitQuiet(ctx context.Context, phones []*Phone, longest time.Duration) error {
 	for _, p := range phones {
 		p.Tick()
 	}
-	for began, before := time.Now(), int64(-1); time.Since(began) < copyStep && before != s.Traffic().Bytes(); {
+	for began, before := time.Now(), int64(-1); time.Since(began) < longest && before != s.Traffic().Bytes(); {
 		before = s.Traffic().Bytes()
 		if err := drilltime.Pause(ctx, quietAfter); err != nil {
 			return err
