@@ -11,6 +11,7 @@ import (
 func (l *List) Raise(in *record.Inbox) {
 	l.raiseUnknown(in)
 	l.raiseDoubleDoses(in)
+	l.raiseDisputedInfusions(in)
 	l.raiseUntimedDoses(in)
 	l.raiseSecondOrders(in)
 	l.raiseHazards(in)
@@ -95,6 +96,31 @@ func (d *dose) leastApart() int64 {
 		return o.interval()
 	default:
 		return o.interval() - min(onTime, o.interval()/4)
+	}
+}
+
+// raiseDisputedInfusions raises each infusion that one person recorded as running while another, unknown to them, paused it
+// or stopped its order. The chart can show only one of the two, and only a look at the patient tells which is true.
+func (l *List) raiseDisputedInfusions(in *record.Inbox) {
+	const headline = "Records disagree on whether an infusion is running. Check it at the bedside"
+	for _, o := range l.orders {
+		if o.Shape != Infusion || len(o.doses) == 0 {
+			continue
+		}
+		last := o.doses[len(o.doses)-1]
+		var contrary record.History
+		for _, d := range record.Tail(o.doses, record.LeastReach) {
+			if d.Given != last.Given && o.Open() {
+				contrary = append(contrary, d.record)
+			}
+		}
+		if o.stop != nil && last.Given {
+			contrary = append(contrary, o.stop)
+		}
+		contrary = slices.DeleteFunc(contrary, func(r *record.Record) bool { return !l.chart.Knowledge.Unaware(r, last.record) })
+		if len(contrary) > 0 {
+			in.Raise(record.AlertDose, headline, append(contrary, last.record), l.chart.Describe)
+		}
 	}
 }
 

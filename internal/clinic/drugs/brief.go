@@ -68,7 +68,7 @@ func (b Brief) WithOrders(orders []Order) Brief {
 			b.Due = append(b.Due, due)
 		case o.DueState == DueUnknown:
 			b.DueUnknown = append(b.DueUnknown, due)
-		case o.RunningSince != 0:
+		case o.RunningSince != 0 && o.Open():
 			b.Running = append(b.Running, words.Joined(" ", o.Drug, o.RunningRate))
 		}
 	}

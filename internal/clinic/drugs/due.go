@@ -52,7 +52,10 @@ func (l *List) schedule(o *order) {
 		o.Stopped, o.Lapsed = false, false
 	}
 	if !o.Open() {
-		o.RunningSince, o.RunningRate, o.NotBefore = 0, "", 0
+		o.NotBefore = 0
+		if !o.Lapsed { // a patient may leave with an infusion running, and the summary must say so
+			o.RunningSince, o.RunningRate = 0, ""
+		}
 		return
 	}
 	o.countTowardsMaximum(ofDrug)

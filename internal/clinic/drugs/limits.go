@@ -66,7 +66,7 @@ func (l limit) check(given amount, kg float64) string {
 	case l.perKg && kg <= 0:
 		return "No weight is recorded, so this was not checked against " + l.source + "."
 	case !given.comparableTo(most):
-		return "An amount is not in " + most.unit + ", so this was not checked against " + l.source + "."
+		return "An amount is not one plain number of " + most.unit + ", so this was not checked against " + l.source + "."
 	case !given.exceeds(most):
 		return ""
 	case l.daily:

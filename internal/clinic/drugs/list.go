@@ -42,6 +42,7 @@ type List struct {
 type order struct {
 	Order
 	record  *record.Record
+	stop    *record.Record // the earliest that has stopped it, or nil
 	name    *name
 	doses   []*dose
 	unfiled []*dose // those that may be its own
@@ -133,6 +134,9 @@ func (l *List) endOrders() {
 		case stop.DatedAhead():
 			o.EndsAt = min(cmp.Or(o.EndsAt, at), at)
 		default:
+			if o.stop == nil || byWriting(stop, o.stop) < 0 {
+				o.stop = stop
+			}
 			o.Stopped, o.stoppedAt = true, min(cmp.Or(o.stoppedAt, at), at)
 		}
 	}
