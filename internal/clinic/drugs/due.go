@@ -96,7 +96,8 @@ func (o *order) nextOfCourse(ofDrug []*dose) int64 {
 	}
 	for _, d := range o.doses {
 		// A dose that is withheld beforehand counts only once it is the next, since those before it are still wanted.
-		if !d.Given && (!d.record.DatedAhead() || d.At <= next+o.interval()/2) {
+		beforehand := d.At > d.record.Written()+record.OnTime.Milliseconds() // however late it was stamped
+		if !d.Given && (!beforehand || d.At <= next+o.interval()/2) {
 			next = max(next, d.At+o.interval())
 		}
 	}

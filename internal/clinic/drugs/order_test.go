@@ -127,3 +127,13 @@ func TestNothingIsKnownToBeDueInAnOutageOrARebuild(t *testing.T) {
 		w.expect("what was stored", []any{len(before.Due), before.Orders[0].DueState}, []any{1, drugs.DueYes})
 	}
 }
+
+func TestADoseThatIsWithheldBeforehandInAnOutageLeavesTheEarlierOneDue(t *testing.T) {
+	w := newWard(t)
+	order := w.write("drug_order", `{"drug":"ampicillin","every_h":6}`)
+	next, withheld := w.in(6*time.Hour), w.in(12*time.Hour)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.write("drug_dose", `{"order":%q,"given":false,"at":%d}`, order, withheld)
+	w.Entries[len(w.Entries)-1].Stamped = w.in(13*time.Hour) / 1000
+	w.expect("the next dose", w.chart().Orders[0].DueAt, next)
+}
