@@ -27,5 +27,7 @@ func TestAMoveThatIsOnlyNamedLeavesLaterCareToSort(t *testing.T) {
 		s.Entries[6].Body = nil
 		p := patient(t, s, "P")
 		equal(t, name, []any{p.InCare(), len(p.ToSort), p.Missing}, []any{true, 1, 1})
+		orderedSince := p.Orders[1:]
+		equal(t, name+": orders on the board", len(p.DueUnknown), len(orderedSince))
 	}
 }

@@ -9,9 +9,10 @@ import (
 )
 
 func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
-	for _, c := range []struct{ first, second, remedy, kind, body string }{
-		{`{"complaint":"cough"}`, `{"complaint":"fever"}`, "Details", "register", `{"complaint":"fever"}`},
-		{`{"complaint":"cough"}`, `{"complaint":"fever"}`, "Details", "register", `{"clear":["complaint"]}`},
+	for _, c := range []struct{ first, second, alert, remedy, kind, body string }{
+		{`{"complaint":"cough"}`, `{"complaint":"fever"}`, record.AlertOrder, "Details", "register", `{"complaint":"fever"}`},
+		{`{"complaint":"cough"}`, `{"complaint":"fever"}`, record.AlertOrder, "Details", "register", `{"clear":["complaint"]}`},
+		{`{"ward":"1"}`, `{"ward":"2"}`, record.AlertPlace, "move", "move", `{"ward":"2"}`},
 	} {
 		s := clinictest.New()
 		s.Offline(2)
@@ -20,7 +21,7 @@ func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
 		s.Now = s.Now.Add(-time.Hour)
 		s.Write(2, "P", "register", "%s", c.second)
 		alerts := patient(t, s, "P").Alerts
-		equal(t, "raised", openKinds(alerts), []string{record.AlertOrder})
+		equal(t, "raised", openKinds(alerts), []string{c.alert})
 		mentions(t, "its remedy", []string{alerts[0].Remedy}, c.remedy)
 		s.Now = s.Now.Add(2 * time.Hour)
 		s.Write(3, "P", c.kind, "%s", c.body)

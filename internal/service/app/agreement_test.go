@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -40,7 +41,7 @@ func stateOf(s clinic.Summary) []any {
 
 // factsOf has no id or time, in which two histories of the same writes differ.
 func factsOf(s clinic.Summary) []any {
-	return []any{s.Identity, s.Triage.Category, s.Place, len(s.Allergies), len(s.Due) + len(s.DueUnknown), s.Discharged}
+	return []any{s.Identity, s.Triage.Category, s.Place, len(s.Allergies), len(s.Due), len(s.DueUnknown), s.Discharged}
 }
 
 func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
@@ -90,7 +91,7 @@ func agreeWithNoServer(t *testing.T, seed uint64) {
 		for i, key := range ward.Keys {
 			chart := a.chartOf(key)
 			same(key+" before the break", stateOf(before[i].Summary), stateOf(chart.Summary))
-			whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.Kin()}.Patient(key)
+			whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.Kin(), Doubt: record.Doubt{Offline: true}}.Patient(key)
 			same(key+" with no server", factsOf(chart.Summary), factsOf(whole.Summary))
 			same(key+"'s records", kindsOf(chart), kindsOf(Chart{Patient: *whole}))
 			paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))

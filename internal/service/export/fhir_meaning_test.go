@@ -54,7 +54,9 @@ func TestAFHIROrderEndsWithItsFirstDoseOnlyIfItIsForOne(t *testing.T) {
 			s.Write(0, "P", "drug_order", `{"resourceType":"MedicationRequest","status":"active","drug":"x","dosageInstruction":[%s]}`, dosage)
 			s.Write(1, "P", "drug_dose", `{"drug":"x","route":"IV"}`)
 			inFHIR(t, s, "MedicationRequest", "status", `["`+want+`"]`)
-			if line := clinic.Describe(record.NewRecord(&s.Entries[0])); (strings.Contains(line, "Not understood") || line == "Ordered: x as needed") != (want == "active") {
+			line := clinic.Describe(record.NewRecord(&s.Entries[0]))
+			asNeeded := strings.Contains(dosage, "asNeeded")
+			if strings.Contains(line, "Not understood") != (want == "active" && !asNeeded) || (line == "Ordered: x as needed") != asNeeded {
 				t.Errorf("its line is %q", line)
 			}
 		})
