@@ -152,7 +152,8 @@ func TestATagThatWasFollowedByARealArrivalOrADischargeAddsNoStay(t *testing.T) {
 	s.Write(2, "T", "triage", `{"category":"red"}`)
 	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
-	equal(t, "stays after a discharge from paper", len(patient(t, s, "P").Stays), 1)
+	fromPaper := patient(t, s, "P")
+	equal(t, "after a discharge from paper", []any{len(fromPaper.Stays), fromPaper.Discharged, len(fromPaper.ToSort)}, []any{1, "home", 1})
 }
 
 func TestAnEarlierMergeDoesNotHideAReturnOnATag(t *testing.T) {

@@ -80,6 +80,7 @@ func TestWhatIsTypedAfterAForgottenDischargeBelongsToTheReturn(t *testing.T) {
 	s.Write(1, "P", "move", `{"ward":"B","bed":"7","at":%d}`, ago(s, time.Hour))
 	p := patient(t, s, "P")
 	equal(t, "back", []any{p.InCare(), p.Place, p.Triage.Category, len(p.Due), len(p.Alerts)}, []any{true, stays.Place{Ward: "B", Bed: "7"}, "red", 0, 1})
+	equal(t, "the order waits for the sorting", []int{len(p.DueUnknown), len(p.ToSort)}, []int{1, 1})
 }
 
 func TestAReturnUnderANewWristbandNeedNotHaveSeenTheDischarge(t *testing.T) {
