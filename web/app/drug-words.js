@@ -28,9 +28,11 @@ function givenInADay({ recent_doses = [] }) {
  * @param {Order} order
  * @param {(ms: number) => string} time
  */
-function lastGiven({ shape, running_since, running_rate, last_dose, doses_unknown }, time) {
-  if (running_since)
-    return `Running at ${running_rate ?? "a rate that is not recorded"}, started ${time(running_since)}`;
+function lastGiven({ shape, running_since, running_rate, last_dose, doses_unknown, lapsed }, time) {
+  if (running_since) {
+    const state = lapsed ? "Last recorded as running" : "Running";
+    return `${state} at ${running_rate ?? "a rate that is not recorded"}, started ${time(running_since)}`;
+  }
   if (shape === "infusion") return doses_unknown ? "Not recorded here as running" : "Not running";
   if (last_dose) return `Last given ${time(last_dose)}`;
   return doses_unknown ? "No dose is recorded here" : "Not given yet";

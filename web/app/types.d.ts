@@ -149,6 +149,7 @@ export interface Order {
   expected_at?: number;
   not_before?: number;
   recent_doses?: { at: number; amount: number; unit: string }[];
+  lapsed?: boolean;
   running_since?: number;
   running_rate?: string;
   unread_every?: string;

@@ -82,6 +82,13 @@ test("orders of each shape", async (t) => {
     await phone.sees("paracetamol 180 mg oral as needed, at least 4 h apart, at most 0.5 g in 24 h");
   });
 
+  await t.test("a referral summary says that an infusion was running when the patient left", async () => {
+    await phone.openChart("P-1");
+    await phone.record("Discharge", { Transferred: true });
+    await phone.press("Summary");
+    await phone.sees("Last recorded as running at 30 ml/h");
+  });
+
   await t.test("a later allergy marks its order everywhere, and a decision leaves the mark", async () => {
     await admit("P-2");
     await phone.record("Allergy", { "Allergic to": "NKDA" });
