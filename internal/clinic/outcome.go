@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"maps"
+	"slices"
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
@@ -54,7 +55,10 @@ func (o *Outcome) addFamily(s Site, f *family) {
 		}
 		list := p.drugList()
 		o.Orders = append(o.Orders, list.Orders()...)
-		if p.stays.MayHaveEnded() {
+		unsettled := func(a record.Alert) bool {
+			return a.Kind == record.AlertPlace || a.Kind == record.AlertStay && !a.Acknowledged
+		}
+		if p.stays.MayHaveEnded() && slices.ContainsFunc(outlines[p].Alerts, unsettled) {
 			for _, order := range list.Orders() {
 				o.MayHaveLapsed[order.ID] = order.Open()
 			}
