@@ -63,12 +63,13 @@ func (a *abridger) thin(entries []event.Entry) []event.Entry {
 	if full || sieving || a.omitted > 0 {
 		a.checkClocks(entries)
 	}
-	if full {
+	switch {
+	case full:
 		entries = a.drop(entries, a.choose(entries))
 		a.due = min(a.weight, a.room) + a.need.Weight/2
-	} else if sieving {
+	case sieving:
 		entries = a.sieve(entries)
-	} else if a.need.SkipLeft {
+	case a.need.SkipLeft:
 		entries = a.dropBeforeDischarge(entries)
 	}
 	a.kept = len(entries)
