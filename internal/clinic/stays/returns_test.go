@@ -7,6 +7,7 @@ func TestAReturnThatNamesNoStayIsOnItsWardsBoard(t *testing.T) {
 	for _, story := range []string{
 		"admit days green home readmit@30m",
 		"admit days home home@20h readmit@1h",
+		"admit days home home@0s readmit@1h",
 		"admit days home move@1h red",
 		"admit days home move@1h order dose",
 		"admit days move red home@48h",

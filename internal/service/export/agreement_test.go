@@ -125,14 +125,16 @@ func (d drawn) checkFHIR() {
 	for key, p := range d.charts {
 		d.same(key+" is deceased", len(ids("Patient", "identifier.0.value", key, "deceasedBoolean", "true")) == 1, p.Discharged == stays.OutcomeDied)
 		d.same(key+" has a stay in progress", len(ids("Encounter", "subject.display", key, "status", "in-progress")) == 1, p.Discharged == "" && !p.Withdrawn)
-		hasDischarge := len(record.History(p.Timeline).Of(record.KindDischarge)) > 0 // which may have ended the stay
+		stayInDoubt := slices.ContainsFunc(p.Alerts, func(a record.Alert) bool {
+			return a.Kind == record.AlertPlace || a.Kind == record.AlertStay || a.Kind == record.AlertIdentity
+		})
 		var open []string
 		unknown := ids("MedicationRequest", "subject.display", key, "status", "unknown")
 		for _, o := range p.Orders {
 			if o.Open() {
 				open = append(open, o.ID.String())
 			}
-			if o.UnknownWhy == "" && !hasDischarge {
+			if o.UnknownWhy == "" && !stayInDoubt {
 				d.same(key+"'s order is unknown, with no cause", slices.Contains(unknown, o.ID.String()), false)
 			}
 		}
