@@ -28,7 +28,7 @@ func newPhoneExportCommand() *cobra.Command {
 				return err
 			}
 			tellRescue(cmd, history.Report)
-			if len(history.Missing) > 0 && !partial {
+			if len(history.Missing)+len(history.Locked) > 0 && !partial {
 				return errors.New("the history has gaps; add more phones, or give --partial to take what there is")
 			}
 			return history.WriteLines(cmd.OutOrStdout())
@@ -49,6 +49,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	}
 	for _, gap := range report.Missing {
 		tell(cmd, "missing: entries %s to %d", gap.First(), gap.To)
+	}
+	for _, ids := range report.Locked {
+		tell(cmd, "missing: writes %s to %d, whose copies are locked for the site's servers; add the phone that wrote them", ids.At(ids.From), ids.To)
 	}
 	if report.MorePhones > 0 {
 		tell(cmd, "older records are spread over the phones in shares, and these phones have too few: add about %d more, whichever they are", report.MorePhones)

@@ -37,6 +37,7 @@ func (h *History) showsBeginnings(term event.Term) bool {
 func (p *Pool) Merge() (*History, error) {
 	coded := p.decodeShares()
 	p.applyRoster()
+	locked := p.addCarried()
 	l := ledger.Open(p.runStore, memstore.NewFileCache())
 	p.absorb(l)
 	valid, doubtful := p.sortOutExcluded()
@@ -63,6 +64,7 @@ func (p *Pool) Merge() (*History, error) {
 	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent}
 	h.forked = l.Order().Forked(h.showsBeginnings)
 	h.Events = h.view.Events()
+	h.Locked = notHeld(l, locked)
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
 	return h, nil

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/rescue/bundle"
@@ -26,6 +27,7 @@ type Pool struct {
 	shares   []owned
 	excluded []run.Run
 	outboxes [][]event.Event
+	carried  []stretch.Stretch
 	read     map[event.PhoneID]bool // by line
 	report   Report
 }
@@ -36,6 +38,8 @@ type Report struct {
 	Unstamped int         // of those, how many no server is known to have stamped
 	ForReview int         // besides those, how many a server's revocation keeps out of the history
 	Missing   event.Spans // known to have been stamped, and on none of these phones
+	// Locked names the writes of absent phones that these have carried for over a day, and that only the old site's servers can read.
+	Locked stretch.Ranges
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
@@ -71,6 +75,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		p.report.Damage = append(p.report.Damage, b.Self.Name+": "+line)
 	}
 	p.outboxes = append(p.outboxes, b.Outbox)
+	p.carried = append(p.carried, b.Carried...)
 	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = true
 	return nil

@@ -12,19 +12,21 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
 )
 
 const (
-	magic = "lifeboat phone bundle 2\n"
-	// A file of version 1 has no shares, and is otherwise the same.
-	firstMagic = "lifeboat phone bundle 1\n"
+	magic = "lifeboat phone bundle 3\n"
+	// A file of version 2 has no carried writes, and one of version 1 no shares either.
+	secondMagic = "lifeboat phone bundle 2\n"
+	firstMagic  = "lifeboat phone bundle 1\n"
 )
 
 // ErrNotBundle is returned for a file that is no bundle, or only part of one.
-var ErrNotBundle = errors.New("not a whole Lifeboat phone bundle of version 1 or 2")
+var ErrNotBundle = errors.New("not a whole Lifeboat phone bundle of version 1 to 3")
 
 // A Bundle is what one phone holds.
 type Bundle struct {
@@ -38,10 +40,19 @@ type Bundle struct {
 	Damage []string
 	// Shares is its symbols. They can be read only together with those of other phones.
 	Shares []share.Share `cbor:"-"`
+	// Carried is the writes that it holds for other phones.
+	Carried []stretch.Stretch `cbor:"-"`
 }
 
-// contents is what a file of version 2 holds.
+// contents is what a file holds.
 type contents struct {
+	_       struct{} `cbor:",toarray"`
+	History history
+	Carried []stretch.Stretch
+}
+
+// history is all that a file of version 2 holds.
+type history struct {
 	_      struct{} `cbor:",toarray"`
 	Bundle Bundle
 	Shares []share.Share
@@ -65,6 +76,13 @@ func Of(p *phone.Phone) Bundle {
 			b.Damage = append(b.Damage, it.Fault(err))
 		}
 	}
+	for _, it := range p.Carried().Items() {
+		if s, err := p.Carried().Read(it); err == nil {
+			b.Carried = append(b.Carried, s)
+		} else {
+			b.Damage = append(b.Damage, fmt.Sprintf("%d writes that it carries for another phone: %v", it.IDs.Len(), err))
+		}
+	}
 	for _, w := range p.Outbox() {
 		if w.State == event.Refused {
 			b.Aside = append(b.Aside, w.Event.ID)
@@ -80,7 +98,7 @@ func Of(p *phone.Phone) Bundle {
 
 // Marshal returns the file: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
-	body := pack.Encode(contents{Bundle: b, Shares: b.Shares})
+	body := pack.Encode(contents{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
@@ -89,15 +107,13 @@ func (b Bundle) Marshal() []byte {
 func Parse(file []byte) (Bundle, error) {
 	const sumSize = len(event.Hash{})
 	var c contents
-	var into any = &c
-	rest, ok := bytes.CutPrefix(file, []byte(magic))
-	if !ok {
-		rest, ok = bytes.CutPrefix(file, []byte(firstMagic))
-		into = &c.Bundle
+	for start, into := range map[string]any{magic: &c, secondMagic: &c.History, firstMagic: &c.History.Bundle} {
+		rest, ok := bytes.CutPrefix(file, []byte(start))
+		if ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil {
+			b := c.History.Bundle
+			b.Shares, b.Carried = c.History.Shares, c.Carried
+			return b, nil
+		}
 	}
-	if !ok || len(rest) < sumSize || event.Hash(rest) != event.Digest(rest[sumSize:]) || pack.DecodeStored(rest[sumSize:], into) != nil {
-		return Bundle{}, ErrNotBundle
-	}
-	c.Bundle.Shares = c.Shares
-	return c.Bundle, nil
+	return Bundle{}, ErrNotBundle
 }
