@@ -60,3 +60,5 @@ Holders keep those until they are accepted. Only a retiring holder is let off.
 - **Three mutants that their stories missed.** With proofs unchecked, a lying hub's false claim was true anyway, since each hub is a holder too and the story had two. A holder that was released too early
   kept the write as a keeper. And the checker took a phone that erased itself for one that a fault had destroyed, and excused what it carried. The last was a hole in the checker.
 - **Sizes in stories.** `bytes=` is an upper limit on a drawn size, so the first story of a photo had none. `write_long` is exact.
+- **One room for everything.** An independent tester filled four phones with 68 photos, and no later dose was copied. Photos now stop at three quarters of the room, and a full holder ranks last instead of leaving.
+- **That a server is the only way back.** The same tester found that a rescue with no kit left carried writes out, in silence. It now reads them. It cannot read the locked ones, and lists those: locking has a price.

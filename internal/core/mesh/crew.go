@@ -77,27 +77,34 @@ func (m *Mesh) crewHolders() []event.PhoneID {
 	if !h.crew.stale {
 		return h.crew.holders
 	}
-	able := h.able()
-	var chosen []event.PhoneID
+	// A full phone may still have room for short writes, so it is better than nobody.
+	h.crew.holders, h.crew.stale = m.addByWard(m.addByWard(nil, h.able(false)), h.able(true)), false
+	return h.crew.holders
+}
+
+// addByWard fills up a crew from some members, who are in order of rank.
+func (m *Mesh) addByWard(chosen []event.PhoneID, members []wire.Hub) []event.PhoneID {
 	ofWard := map[string]int{}
+	for _, phone := range chosen {
+		ofWard[m.wardOf(phone)]++
+	}
 	for round := 1; round <= crewSize; round++ {
-		for i := 0; i < len(able) && len(chosen) < crewSize; i++ {
-			phone := able[i].Phone
+		for i := 0; i < len(members) && len(chosen) < crewSize; i++ {
+			phone := members[i].Phone
 			if ward := m.wardOf(phone); ofWard[ward] < round && !slices.Contains(chosen, phone) {
 				chosen = append(chosen, phone)
 				ofWard[ward]++
 			}
 		}
 	}
-	h.crew.holders, h.crew.stale = chosen, false
 	return chosen
 }
 
-// able is the members that have room and are answering, the best first. Only an enrolment's newest link counts.
-func (h *hub) able() (able []wire.Hub) {
+// able is the members that are answering, and are full or not, the best first. Only an enrolment's newest link counts.
+func (h *hub) able(full bool) (able []wire.Hub) {
 	met := map[event.PhoneID]bool{}
 	for _, l := range slices.Backward(h.members) {
-		if !met[l.peer] && !l.seat.full && !l.seat.late {
+		if !met[l.peer] && l.seat.full == full && !l.seat.late {
 			able = append(able, l.seat.self)
 		}
 		met[l.peer] = true

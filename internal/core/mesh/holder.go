@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/carry"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
 
@@ -15,12 +16,14 @@ const (
 	maxAssemblies    = 1024
 	// A phone with less room than this is full: one short write takes about half of it.
 	leastRoom = 1 << 10
+	// Large bodies may fill this percentage of a holder's room. The rest is kept for doses and the like.
+	largeShare = 75
 )
 
 // holder is the phone's part in keeping others' writes.
 type holder struct {
 	assemblies []*assembly
-	full       bool
+	fullAt     int64 // how many bytes it carried when it last ran short of room
 }
 
 // An assembly is a parcel of which only the first parts have come.
@@ -36,16 +39,18 @@ type parcelName struct {
 	parcel uint32
 }
 
-// full reports whether hubs should leave this phone out of their crews. Once it is full it stays so until a good part of its
-// room is free again, since each change of crew costs a message to every phone.
+// full reports whether hubs should prefer other holders. Once the phone has run short of room it stays full until it carries
+// a good deal less, since each change of crew costs a message to every phone.
 func (m *Mesh) full() bool {
-	limit := m.cfg.Phone.CarryLimit()
-	enough := limit / 16
-	if m.holder.full {
-		enough = limit / 4
+	limit, carried := m.cfg.Phone.CarryLimit(), m.cfg.Carried.Bytes()
+	if limit-carried < max(limit/16, leastRoom) {
+		m.holder.fullAt = carried
+		return true
 	}
-	m.holder.full = limit-m.cfg.Carried.Bytes() < max(enough, leastRoom)
-	return m.holder.full
+	if carried <= m.holder.fullAt*3/4 {
+		m.holder.fullAt = 0
+	}
+	return m.holder.fullAt > 0
 }
 
 func (m *Mesh) onForwards(l *link, batch *wire.Forwards) {
@@ -109,8 +114,13 @@ func (m *Mesh) hold(parcel []byte) (proof []byte) {
 		return nil
 	}
 	arrival := carry.Arrival{Packed: packed, Chain: chain, Wall: m.wall, Term: m.cfg.Roster.Highest()}
+	limit := m.cfg.Phone.CarryLimit()
+	if slices.ContainsFunc(chain.Events, func(e event.Event) bool { return len(e.Body) >= LargeBody }) {
+		limit = limit * largeShare / 100
+	}
 	// A phone that may carry nothing, such as one that is retiring, does not vouch even for what it has already.
-	if limit := m.cfg.Phone.CarryLimit(); limit <= 0 || !m.cfg.Carried.Add(arrival, limit) {
+	if limit <= 0 || !m.cfg.Carried.Add(arrival, limit) {
+		m.holder.fullAt = m.cfg.Carried.Bytes()
 		return nil
 	}
 	return m.holdingProof(author.Phone, m.self.Phone, chain.IDs(), chain.Head)
