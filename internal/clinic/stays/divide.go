@@ -141,7 +141,10 @@ func (c *Chart) unseenArrival(before record.History, discharge *record.Record) *
 			unseen = append(unseen, r)
 		}
 	}
-	return slices.DeleteFunc(unseen, func(r *record.Record) bool { return knownWard == "" || SameWard(r.Field("ward"), knownWard) }).Last()
+	if first := unseen.Last(); first != nil { // an author who had seen no ward can only have meant the first
+		knownWard = cmp.Or(knownWard, first.Field("ward"))
+	}
+	return slices.DeleteFunc(unseen, func(r *record.Record) bool { return SameWard(r.Field("ward"), knownWard) }).Last()
 }
 
 // arrivalsEndedBy gives how many of the next arrivals surely come before a discharge. The others are left open.

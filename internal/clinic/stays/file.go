@@ -85,6 +85,9 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 		back := periods[at].arrivals
 		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0])
 	}
+	if at > 0 && r.DoneEarlier() && !c.after(r, periods[at-1].Discharge) && !c.knew(r, periods[at-1].Discharge) {
+		sure = false // nor that the paper in their hand might be of an earlier stay
+	}
 	return at, sure || !showsPresence(r)
 }
 

@@ -52,6 +52,9 @@ func stayFor(who clinic.Summary, draft *record.Record) (id event.ID, sure bool) 
 	}
 	at, dated := draft.Moment("at")
 	i := len(who.Stays) - 1
+	if who.Stays[i].Unconfirmed { // if a disputed discharge came into force, care that named its stay would pass for paperwork
+		return id, false
+	}
 	for dated && i > 0 && at < who.Stays[i].Arrived && at <= who.Stays[i-1].Left+record.CloseCare.Milliseconds() {
 		i--
 	}
