@@ -102,7 +102,7 @@ var mutants = []struct {
 	}},
 	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/recovery/symbols.go", "_, err := keep(result.Run); err != nil", "keep == nil"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"format/share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
-	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "if r, err := g.guess(); err == nil {", "if r, err := (run.Run{}), ErrTooFew; err != nil {"}}},
+	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "if r, err := g.decodeUndamaged(); err == nil {", "if r, err := (run.Run{}), ErrTooFew; err != nil {"}}},
 	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"core/server/client.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "return i + 1", "return max(1, i)"}}},
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"core/custody/promise.go", "c.NeverFreshest = true", ""}}},
