@@ -59,13 +59,15 @@ func (m *Mesh) offer() {
 			held.add(holder, p.ids)
 		}
 	}
-	if len(outbox.Minus(m.wellCopied(held))) == 0 {
+	short := outbox.Minus(m.wellCopied(held))
+	if len(short) == 0 {
 		return
 	}
 	small := outbox.Minus(large)
 	live := small.Intersect(m.newest(outbox))
 	for _, l := range m.routes() {
 		for i, writes := range []stretch.Ranges{liveLane: live, backlogLane: small.Minus(live), largeLane: large} {
+			writes = writes.Intersect(short)
 			m.fillLane(l, lane(i), writes.Minus(m.author.copied), held)
 			m.fillLane(l, lane(i), writes, held)
 		}
@@ -87,6 +89,9 @@ func (m *Mesh) newest(outbox stretch.Ranges) stretch.Ranges {
 func (m *Mesh) fillLane(l *link, lane lane, writes stretch.Ranges, held copies) {
 	for len(writes) > 0 && m.hasRoom(lane) {
 		crew := m.usableCrew(l.route, lane)
+		if _, lacked := firstLacked(writes, crew, held); !lacked { // as is usual, and far cheaper than counting copies
+			return
+		}
 		ids, found := firstLacked(writes.Minus(m.wellCopied(held)), crew, held)
 		if !found {
 			return
