@@ -131,6 +131,33 @@ func TestStrangersGiveWayToEachOtherAndKeepNoPhoneOut(t *testing.T) {
 	}
 }
 
+func TestALinkFromBeforeARestartIsNotKeptAlive(t *testing.T) {
+	conn := must(net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(listen(t).Port)}))
+	defer conn.Close()
+	name := rand.Text()
+	answered := func() bool {
+		check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(name+":abcd"), stun.NewShortTermIntegrity(name))
+		must(conn.Write(check.Raw))
+		must(0, conn.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
+		answer := make([]byte, maxPacket)
+		for n, err := conn.Read(answer); err == nil; n, err = conn.Read(answer) {
+			if bytes.Contains(answer[:n], check.TransactionID[:]) {
+				return true
+			}
+		}
+		return false
+	}
+	for tries := 1; !answered(); tries++ {
+		if tries == 7 {
+			t.Fatal("no check was answered")
+		}
+	}
+	time.Sleep(answerChecksFor)
+	if answered() {
+		t.Error("checks are still answered, though no handshake has begun")
+	}
+}
+
 func TestOnlyAWellFormedCheckStartsASession(t *testing.T) {
 	name := strings.Repeat("a", 24)
 	for _, packet := range [][]byte{nil, []byte("hello"), check(name), check("short:abcd"), check(name + ":abcd\r\na=candidate")} {

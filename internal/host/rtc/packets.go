@@ -1,22 +1,40 @@
 package rtc
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
-// maxPacket is more than a browser puts in one datagram.
-const maxPacket = 1500
+const (
+	// maxPacket is more than a browser puts in one datagram.
+	maxPacket = 1500
+	// dtlsHandshake is the first byte of a packet of a DTLS handshake.
+	dtlsHandshake = 22
+	// A browser begins its handshake as soon as a check is answered. One that only goes on checking is keeping up a link
+	// from before the hub restarted. Its checks are ignored after this long, so that it finds out and dials again.
+	answerChecksFor = 2 * time.Second
+)
 
 // packets presents one caller's datagrams as the socket that an ICE agent expects.
 type packets struct {
 	net.Conn
-	ended func() // is called when reading fails
+	ended       func() // is called when reading fails
+	began       time.Time
+	handshaking bool // a packet of the handshake has come
 }
 
 func (p *packets) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	n, err := p.Read(buffer)
-	if err != nil {
-		p.ended()
+	for {
+		n, err := p.Read(buffer)
+		if err != nil {
+			p.ended()
+			return 0, nil, err
+		}
+		p.handshaking = p.handshaking || n > 0 && buffer[0] == dtlsHandshake
+		if p.handshaking || time.Since(p.began) < answerChecksFor {
+			return n, p.RemoteAddr(), nil
+		}
 	}
-	return n, p.RemoteAddr(), err
 }
 
 func (p *packets) WriteTo(packet []byte, _ net.Addr) (int, error) { return p.Write(packet) }

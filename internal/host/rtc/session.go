@@ -39,7 +39,7 @@ func runSession(ctx context.Context, conn net.Conn, own identity, serve func(tra
 	}
 	names, _ := credentialsIn(first[:n]) // the listener accepts no other first packet
 	// That first check goes unanswered. The browser repeats it within about 50 ms, and the agent is ready by then.
-	mux := webrtc.NewICEUDPMux(noLogs.NewLogger(""), &packets{Conn: conn, ended: end})
+	mux := webrtc.NewICEUDPMux(noLogs.NewLogger(""), &packets{Conn: conn, ended: end, began: time.Now()})
 	defer mux.Close()
 	connection, err := newConnection(mux, names, own)
 	if err != nil {

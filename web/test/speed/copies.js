@@ -43,6 +43,9 @@ for (let n = 0; n < writes; n++) {
 }
 times.sort((a, b) => a - b);
 console.log(`${writes} more: median ${times[writes / 2]} ms, longest ${times.at(-1)} ms`);
+await hub.kill();
+hub.start();
+console.log(`made as the hub restarts: ${await author.page.evaluate(timedWrite)} ms`);
 for (let n = 0; n < restarts; n++) {
   await author.restart();
   console.log(`made as the app is unlocked after a restart: ${await author.page.evaluate(timedWrite)} ms`);
