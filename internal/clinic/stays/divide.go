@@ -30,7 +30,7 @@ func (c *Chart) divide() []*Stay {
 		previous = end
 	}
 	for _, discharge := range discharges {
-		ended := c.arrivalsEndedBy(discharge, arrivals, previous == nil)
+		ended := c.arrivalsEndedBy(discharge, arrivals, previous)
 		named := c.names.named(discharge)
 		namesEnded := named != nil && !slices.Contains(record.Head(arrivals, record.LeastReach), named)
 		if restates := ended == 0 && namesEnded && previous != nil && c.knew(discharge, previous); !restates {
@@ -148,7 +148,7 @@ func (c *Chart) unseenArrival(before record.History, discharge *record.Record) *
 }
 
 // arrivalsEndedBy gives how many of the next arrivals surely come before a discharge. The others are left open.
-func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.History, isFirst bool) int {
+func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.History, previous *record.Record) int {
 	named := c.names.named(discharge)
 	namesOne := slices.Contains(record.Head(arrivals, record.LeastReach), named)
 	mayBeLater := func(arrival *record.Record) bool {
@@ -168,11 +168,19 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	}
 	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
 	next := arrivals[0]
-	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (next == named || isFirst && c.opensChart(next)) {
+	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (next == named && !c.caredBetween(previous, discharge, next) || previous == nil && c.opensChart(next)) {
 		c.typedUp[discharge] = true
 		return 1
 	}
 	return ended
+}
+
+// caredBetween reports whether a discharge may end a stay that nobody registered: one whose care was given since any previous
+// discharge, and typed before the next arrival.
+func (c *Chart) caredBetween(previous, discharge, arrival *record.Record) bool {
+	return slices.ContainsFunc(record.Tail(c.history, record.Reach(len(c.history))), func(r *record.Record) bool {
+		return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) && !c.after(r, discharge) && (previous == nil || c.after(r, previous))
+	})
 }
 
 // opensChart reports whether an arrival was typed before any care.
