@@ -65,7 +65,8 @@ Load also showed a test that closed its browser before its answer to a dialog ha
 ## Stories for the rare mutants, after all
 
 Once schedules had copying between phones, one mutant was first caught at seed 2,702 of the 3,000 that CI plays. The next drift could have failed CI for no fault.
-A mutant that takes over 300 seeds now has its shortened story stored, and that is played with 100 seeds before any search. A story that misses fails nothing.
+A mutant that takes over 300 seeds now has its shortened story stored, and that is played with 300 seeds before any search. A story that misses fails nothing.
 After the next change of timing, that mutant's story caught it at the 15th seed. Another's story missed, and the search caught it at 726.
 
 One that missed showed a real fault in its mutant. Shares had gained a second way to use doubted symbols, so the edit still fitted and no longer turned its rule off.
+The mutant of a key's spellings escaped its shortened story and 2,115 schedules. A story written for it, of 20 rebuilds, catches it with 3 seeds in 100.

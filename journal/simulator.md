@@ -391,3 +391,13 @@ Not cheaply. `BenchmarkDrawnSchedules` took 0.59 s for each of 60 schedules, and
 
 A cache of verified signatures could give 1.2 times at best, and would need a hook in the one function that decides whom to trust. It was not built.
 The one change is that the record no longer copies bodies in order to compare them, which had been 4%. So 100,000 schedules take about 17 hours of one idle core.
+
+The soaks that followed ran on a busy machine, at 0.8 to 1.0 s of CPU a schedule. [What they found](bugs/carried-writes-in-the-first-soak.md) was all new since 0.6.0.
+
+| Commit | First seed | Schedules | Failed |
+| --- | --- | --- | --- |
+| 75b72a97, before its rebase | 96000000 | 3,749 | 0 |
+| 7fe241f5 | 97000000 | 12,493 | 19 |
+| e4f375df | 98000000 | 2,096 | 2 |
+| fbdf53ca | 99000000 | 1,744 | 0 |
+| b03c394d | 100000000 | 2,275 | 0 |

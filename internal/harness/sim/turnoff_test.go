@@ -29,7 +29,7 @@ const seedsFile = "testdata/mutant-seeds.json"
 // its shortened story is stored too. That is played with storySeeds seeds before any search.
 const (
 	rareFrom   = 300
-	storySeeds = 100
+	storySeeds = 300
 )
 
 var notWord = regexp.MustCompile(`\W+`)
