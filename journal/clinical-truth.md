@@ -41,17 +41,18 @@ The new fold first failed 51 of 4,000. These were its causes. The shrunk stories
 | A ward kept or missed a row after a merge, a correction or a triage. | The board follows all of a patient's wristbands, and a triage has the list of charts judged again. |
 | Care that named a stay with a disputed discharge passed for paperwork once the dispute dissolved. | The app names no stay whose bounds are in doubt. |
 | A dose that was withheld beforehand in an outage took the earlier ones off the due list. | It goes by its writing, and not by its stamp. |
+| The late discharge of a stay that nobody registered ended the return after it. | It ends the earlier care. |
 | FHIR gave orders as active under a disputed discharge. | They are `unknown`. |
 
-After those fixes, `soak -first 2000000 -n 100000` played seeds that had never been run, in eight minutes on a busy machine with 32 cores.
+After those fixes, `soak -first 3000000 -n 100000` played seeds that had never been run, in six minutes on a busy machine with 32 cores.
 
 | | Aim | Result |
 | --- | --- | --- |
-| Stories with a wrong answer that is not marked | 0 | **46, so the aim is missed** ([N570](bugs/N570-a-few-ward-stories-get-a-wrong-answer.md)) |
-| Of those, a patient in care who is shown as having left | | 3 |
-| Of those, on a site where a clock jumped in an outage; otherwise with a slip by staff; with neither | | 30; 13; 3 |
-| Stories in the app, with no outage and no slip, that end with something to sort | Under 1% | 97 of 13,177, or 0.74% |
-| Answers that differed from the truth, and were marked | | 170,439 of 16.3 million |
+| Stories with a wrong answer that is not marked | 0 | **28, so the aim is missed** ([N570](bugs/N570-a-few-ward-stories-get-a-wrong-answer.md)) |
+| Of those, a patient in care who is shown as having left | | 3, all on sites where a clock jumped |
+| Of those, on a site where a clock jumped in an outage; otherwise with a slip by staff; with neither | | 20; 7; 1 |
+| Stories in the app, with no outage and no slip, that end with something to sort | Under 1% | 100 of 12,397, or 0.81% |
+| Answers that differed from the truth, and were marked | | 177,217 of 16.1 million |
 
 No story's first wrong answer was about an allergy, a hazard or the stock of blood. Every batch of fresh seeds brought new kinds of failure, so the rate on seeds that were used for mending means little.
 
@@ -65,7 +66,7 @@ Two doubts were added to those that it accepts, both for alerts that the product
 
 ## Stored records under both releases
 
-Each wristband was folded by 0.6.0 and by this release. The comparison was a throwaway program.
+Each wristband was folded by 0.6.0 and by this release. The comparison was a throwaway program, and ran before the last fix of a late discharge.
 
 | Records | Wristbands | Left a board, or lost an open order or an allergy |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # N570. A few ward stories get a wrong answer that is not marked
 
-**Found by** [the judge of clinical truth](../clinical-truth.md): 46 of 100,000 stories, in 3 of which a patient in care is shown as having left (seeds 2005578, 2027345 and 2038338). **Open.**
+**Found by** [the judge of clinical truth](../clinical-truth.md): 28 of 100,000 stories, in 3 of which a patient in care is shown as having left (seeds 3021716, 3030769 and 3058977). **Open.**
 
 **It shows** when several things go wrong for one patient. Of the stories that were shrunk:
 
