@@ -16,6 +16,8 @@ const (
 	// Staff may be watching the newest few writes, so those go ahead of any backlog.
 	liveWrites = 32
 	liveBytes  = 6 << 10
+	// A holder takes a parcel whole or not at all, so even a backlog's are small beside the room of a phone with a low budget.
+	bulkBytes = 64 << 10
 	// Further writes wait for one of so many live parcels to be copied, and then go together.
 	maxLiveParcels = 4
 )
@@ -141,7 +143,7 @@ func firstLacked(writes stretch.Ranges, crew []event.PhoneID, held copies) (_ st
 
 // read gives as many of the first writes of a range as one parcel of a lane takes.
 func (m *Mesh) read(ids stretch.Range, lane lane) (events []event.Event) {
-	room := stretch.MaxBytes
+	room := bulkBytes
 	if lane == liveLane {
 		room = liveBytes
 	}

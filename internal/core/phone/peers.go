@@ -16,6 +16,10 @@ import (
 // copy to its peers then, well before it would hang up.
 const unservedAfter = time.Second
 
+// A server that has proved itself is given this long to open a term. Every phone is dialling it then, and copies between
+// phones would only slow that down.
+const termWithin = 5 * time.Second
+
 // Mesh is the phone's dealings with other phones. Its host reports their links to it, and then calls Drain.
 func (p *Phone) Mesh() *mesh.Mesh { return p.mesh }
 
@@ -41,10 +45,16 @@ func (p *Phone) drainMesh(now clock.Now) {
 	}
 }
 
-// served reports whether a server is taking the phone's writes.
+// served reports whether a server is taking the phone's writes, or is just about to.
 func (p *Phone) served(now clock.Now) bool {
-	l := p.link
-	return l != nil && l.term != 0 && (l.pinged == 0 || now.Mono-l.pinged < unservedAfter+l.slack()/2)
+	switch l := p.link; {
+	case l == nil || l.server == nil:
+		return false
+	case l.term == 0:
+		return now.Mono-l.began < termWithin
+	default:
+		return l.pinged == 0 || now.Mono-l.pinged < unservedAfter+l.slack()/2
+	}
 }
 
 // reportListening tells the server that the phone could be a hub, whenever there is news of that.
