@@ -54,6 +54,8 @@ After those fixes, `soak -first 3000000 -n 100000` played seeds that had never b
 | Stories in the app, with no outage and no slip, that end with something to sort | Under 1% | 100 of 12,397, or 0.81% |
 | Answers that differed from the truth, and were marked | | 177,217 of 16.1 million |
 
+Later rules brought that to 3 of 30,000 fresh stories, at a cost that [N570](bugs/N570-a-few-ward-stories-get-a-wrong-answer.md) gives.
+
 No story's first wrong answer was about an allergy, a hazard or the stock of blood. Every batch of fresh seeds brought new kinds of failure, so the rate on seeds that were used for mending means little.
 
 ## Where the judge was wrong

@@ -22,7 +22,8 @@ type Outcome struct {
 	InDoubt map[string][]drugs.Allergy
 	Units   map[string]*blood.Unit
 	Orders  []drugs.Order // struck ones too, as they were written
-	// MayHaveLapsed marks the open orders of a stay whose discharge is in dispute.
+	// MayHaveLapsed marks the open orders of a stay whose discharge is in dispute. While a patient may be back, it also marks
+	// the orders that were written since they left, and filed in the stay that has ended.
 	MayHaveLapsed map[event.ID]bool
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
@@ -61,6 +62,11 @@ func (o *Outcome) addFamily(s Site, f *family) {
 		if p.stays.MayHaveEnded() && slices.ContainsFunc(outlines[p].Alerts, unsettled) {
 			for _, order := range list.Orders() {
 				o.MayHaveLapsed[order.ID] = order.Open()
+			}
+		}
+		if left := p.stays.Last().Left; left != 0 && len(outlines[p].ToSort) > 0 {
+			for _, order := range list.Orders() {
+				o.MayHaveLapsed[order.ID] = order.Lapsed && order.Time > left
 			}
 		}
 		maps.Copy(o.CountsFor, list.Filed())

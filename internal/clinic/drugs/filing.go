@@ -98,7 +98,7 @@ func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*ord
 	next, _ := slices.BinarySearchFunc(orders, d.At, func(o *order, at int64) int { return cmp.Compare(o.Time, at) })
 	best := nearFit
 	for _, o := range orders[max(next-reach, 0):min(next+reach, len(orders))] {
-		switch quality := fitOf(d, o); {
+		switch quality := l.fitOf(d, o); {
 		case quality > best:
 			best, candidates = quality, append(candidates[:0], o)
 		case quality == best:
@@ -137,9 +137,12 @@ const (
 	exactFit
 )
 
-func fitOf(d *dose, o *order) fit {
+func (l *List) fitOf(d *dose, o *order) fit {
 	ended := o.Completed || o.Stopped && o.stoppedAt <= d.At || o.EndsAt != 0 && o.EndsAt+o.interval() <= d.At
-	if ended || o.Time >= d.At+minute {
+	tooEarly := o.Time >= d.At+minute
+	// If the dose's author had seen an order that the clocks say was written later, one of those clocks was wrong.
+	clocksWrong := tooEarly && o.record.Time >= d.record.Time+minute && l.chart.Knowledge.WroteAfter(d.record, o.record)
+	if ended || tooEarly && !clocksWrong {
 		return noFit
 	}
 	route := compareRoutes(d.Route, o.Route)
@@ -148,7 +151,7 @@ func fitOf(d *dose, o *order) fit {
 	switch {
 	case route == differ:
 		return noFit
-	case route == mayAgree || outsidePeriod || d.name.key != o.drugKey || otherManner:
+	case route == mayAgree || tooEarly || outsidePeriod || d.name.key != o.drugKey || otherManner:
 		return nearFit
 	case compareAmounts(d.Dose.Dose, o.Dose) == agree:
 		return exactFit

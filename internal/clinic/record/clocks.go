@@ -103,5 +103,20 @@ const (
 // SlowToArrive reports whether the record took so long to reach a server that others may have acted without it.
 func (r *Record) SlowToArrive() bool { return r.Entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
 
+// uncheckedTime reports whether only its author's clock dates a record, and no server agreed with that clock at the time.
+func (r *Record) uncheckedTime() bool {
+	if r.Position.Seq == 0 || !r.SlowToArrive() && r.Time-r.Entry.Stamped*1000 <= lateAfter.Milliseconds() {
+		return false
+	}
+	_, stated := r.StatedTime()
+	return !stated
+}
+
+// MayBeLater reports whether a clock that went wrong in an outage could hide that a record's care came after another's.
+// It cannot if the other's time can be trusted, and a server had the record by then.
+func (r *Record) MayBeLater(other *Record) bool {
+	return other.uncheckedTime() || r.uncheckedTime() && r.Entry.Stamped*1000 > other.CareTime()
+}
+
 // OnTime is how early a dose may be without a warning, or a quarter of its interval if that is less.
 const OnTime = 30 * time.Minute

@@ -66,7 +66,7 @@ func (k Knowledge) Outdates(later, earlier *Record) bool {
 		return true
 	}
 	// The two were written unknown to each other. One that was written at the time stays until somebody has seen it.
-	return earlier.DoneEarlier() && apart > CloseCare.Milliseconds()
+	return earlier.DoneEarlier() && apart > CloseCare.Milliseconds() && !later.uncheckedTime()
 }
 
 // mayFollow reports whether a record might be later than one that is marked as done earlier, though its date says

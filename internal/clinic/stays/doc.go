@@ -7,5 +7,6 @@
 //  1. Every record that is not struck is in exactly one stay.
 //  2. Care that may follow the last discharge is either in a new stay or under To sort. Both keep the patient on a board.
 //  3. Nothing begins a stay after a death.
-//  4. The answer rests on times of care and on what each author had seen, and never on the order of stamps.
+//  4. The answer rests on times of care, on whether a server had checked them, and on what each author had seen.
+//     It never rests on the order of stamps.
 package stays

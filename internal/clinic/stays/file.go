@@ -85,8 +85,9 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 		back := periods[at].arrivals
 		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0])
 	}
-	if at > 0 && r.DoneEarlier() && !c.after(r, periods[at-1].Discharge) && !c.knew(r, periods[at-1].Discharge) {
-		sure = false // nor that the paper in their hand might be of an earlier stay
+	if at > 0 && r.DoneEarlier() && !c.after(r, periods[at-1].Discharge) {
+		// Nor that the paper in their hand might be of an earlier stay. On a discharged chart the form offers only the last one.
+		sure = sure && c.knew(r, periods[at-1].Discharge) && periods[at].Discharge == nil
 	}
 	return at, sure || !showsPresence(r)
 }
@@ -108,17 +109,22 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	if period.mayBePaperwork || at > 0 && c.names.filed[r] == nil && c.inNoOrder(r, periods[at-1].Discharge) {
 		return at, !present
 	}
+	if at > 0 && !bounds && c.mayBeUnseenAfter(periods[at-1].Discharge, r) && !c.after(r, period.arrivals[0]) {
+		return at, !present // only a clock says that this is care at the door, and not the last stay's
+	}
 	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
 }
 
 // clocksMayHideReturn reports whether care that clocks put in an ended stay may really have followed the discharge, whose author
-// had not seen it. It may if either is misdated, or if the care is dated long before the stay began.
+// had not seen it. It may if either is misdated, or if the care is dated long before the stay began. For care other than doses
+// and vital signs, it is enough that no server had checked one of the two clocks.
 func (c *Chart) clocksMayHideReturn(r *record.Record, period *Stay) bool {
 	if period.Discharge == nil {
 		return false
 	}
 	tooEarly := len(period.arrivals) > 0 && r.Time < period.arrivals[0].CareTime()-atTheDoor.Milliseconds()
 	doubted := c.inNoOrder(r, period.Discharge) || tooEarly && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
+	doubted = doubted || c.mayBeUnseenAfter(r, period.Discharge) && !c.WroteAfter(r, period.Discharge)
 	return doubted && showsPresence(r) && untimed(r)
 }
 
@@ -196,7 +202,8 @@ func (c *Chart) join(periods []*Stay) {
 		}
 		last := c.Last()
 		if period.Discharge != nil {
-			if !c.IsAbout(period.Discharge, last.Discharge.Band()) { // it may have ended a stay whose arrival is not recorded
+			// A second discharge whose author had not seen the first may have ended a stay whose arrival is not recorded.
+			if !c.IsAbout(period.Discharge, last.Discharge.Band()) || c.Unaware(period.Discharge, last.Discharge) {
 				last.Doubtful = append(last.Doubtful, period.Discharge)
 			}
 			last.Discharge = period.Discharge
@@ -214,7 +221,8 @@ func (c *Chart) restateDischarge(s *Stay) {
 		return
 	}
 	for _, r := range s.Records.Of(record.KindDischarge) {
-		if _, bounds := c.bounds[r]; !bounds && !isPlan(r) && !Died(r) && c.knew(r, s.Discharge) {
+		ofThisStay := c.names.named(r) != nil || len(s.arrivals) < 2 || c.after(r, s.arrivals.Last())
+		if _, bounds := c.bounds[r]; !bounds && ofThisStay && !isPlan(r) && !Died(r) && c.knew(r, s.Discharge) {
 			s.Discharge = r
 			if named := c.names.named(r); named != nil && !slices.Contains(s.Records, named) { // it may have ended a stay of its own
 				s.Doubtful = append(s.Doubtful, r)

@@ -1,6 +1,7 @@
 package stays
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -72,6 +73,12 @@ func misdated(r *record.Record) bool {
 // inNoOrder reports whether nothing says which of two records came first: neither author knew of the other, and one is misdated.
 func (t timing) inNoOrder(a, b *record.Record) bool {
 	return (misdated(a) || misdated(b)) && t.Unaware(a, b)
+}
+
+// mayBeUnseenAfter reports whether a record may have followed another whose author had not seen it, whatever their clocks say.
+// Doses and vital signs never count: nearly every outage has some, and the list of patients does not read them.
+func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
+	return r.MayBeLater(other) && slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind) && !t.WroteAfter(other, r)
 }
 
 func untimed(r *record.Record) bool {
