@@ -40,7 +40,7 @@ type Chart struct {
 	Early       *Early      // set only for a reader who has asked for an early chart
 	Spared      bool        // likewise: the snapshot stands in for its old pages, so it awaits only recent ones
 	// HeldBack is set if a rebuild keeps some entries out of the chart. It finds them for a reader who reads the chain again.
-	HeldBack ledger.Doubter
+	HeldBack ledger.Doubter `json:"-"`
 
 	seconds []event.Entry // later stamps of its events, which apply nothing
 }
