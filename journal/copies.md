@@ -62,3 +62,5 @@ Holders keep those until they are accepted. Only a retiring holder is let off.
 - **Sizes in stories.** `bytes=` is an upper limit on a drawn size, so the first story of a photo had none. `write_long` is exact.
 - **One room for everything.** An independent tester filled four phones with 68 photos, and no later dose was copied. Photos now stop at three quarters of the room, and a full holder ranks last instead of leaving.
 - **That a server is the only way back.** The same tester found that a rescue with no kit left carried writes out, in silence. It now reads them. It cannot read the locked ones, and lists those: locking has a price.
+- **That copying would stop by itself when a server came.** It went on until each phone had its term, and so competed with 180 handshakes. `ridgeback-wifi` settled in 27.5 s against 0.6.0's 24.8, and its term opened
+  after 2.5 s instead of 1.4. Stopping as soon as the server has proved itself gave 25.8 s and 1.9 s. Three smaller changes to the mesh came between those two timings. With no native phones it is 24.8 s, so the last second is copying's too.
