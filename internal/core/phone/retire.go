@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
@@ -61,4 +62,10 @@ func (p *Phone) cannotReadALastCopy() bool {
 		}
 	}
 	return false
+}
+
+// hasBodiesBeyond reports whether the phone holds more than its server knows, as it does once a run is readable again.
+func (p *Phone) hasBodiesBeyond(reported runstore.Holdings) bool {
+	held := p.runStore.Holdings()
+	return len(held.Whole.Minus(reported.Whole))+len(held.Essential.Minus(reported.Essential))+len(held.Sliced.Minus(reported.Sliced)) > 0
 }

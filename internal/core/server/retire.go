@@ -45,7 +45,7 @@ func (s *Server) releaseLeavers() {
 		}
 		hopeless := givenUp.Minus(bodies).Minus(broughtBack)
 		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
-			s.send(c, &wire.Erase{Release: held, Last: true})
+			s.send(c, &wire.Erase{Release: held, Last: true, Reported: h.Holdings})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/model/event"
 )
@@ -53,6 +54,8 @@ type Erase struct {
 	Release event.Spans
 	// Last is for a retiring phone, which erases nothing unless this frees it of everything.
 	Last bool
+	// Reported goes with Last. It is what the server took the phone to hold when it decided.
+	Reported runstore.Holdings
 }
 
 // Erased says that a retiring phone has erased its records, and will take no more writes.
