@@ -66,12 +66,13 @@ func endsItsTerm(it runstore.Item, known event.Spans) bool {
 // onErase empties a revoked phone of what is safe without it. A revocation needs no kit, so it must never be a way to
 // destroy history: the outbox stays with its receipts, and so does all that has not been released.
 func (p *Phone) onErase(m *wire.Erase) {
-	if m.Last && p.hasBodiesBeyond(m.Reported) {
+	switch {
+	case m.Last && p.hasBodiesBeyond(m.Reported):
 		p.link.reported = nil
 		p.reportSoon()
-	} else if m.Last && !p.hasUnarchivedSlice() {
+	case m.Last && !p.hasUnarchivedSlice():
 		p.retire(m.Release)
-	} else if !m.Last && p.link.revoked {
+	case !m.Last && p.link.revoked:
 		p.erase(m.Release)
 	}
 }
