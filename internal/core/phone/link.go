@@ -255,12 +255,21 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		return p.onChunk(now, m)
 	default:
 		if p.link.outranked(p.link.term) {
-			return nil
+			return p.belowPeersTerm(m)
 		}
 		if p.link.term != p.roster.Highest() {
 			return fmt.Errorf("%T from outside the highest term", m)
 		}
 		return p.inTerm(now, m)
+	}
+	return nil
+}
+
+// belowPeersTerm handles what a server says in a term that a peer has outranked. The next term says it all again, but for
+// roster records, which a session is sent once. They are signed, so they hold in any term.
+func (p *Phone) belowPeersTerm(m wire.Message) error {
+	if records, ok := m.(*wire.Roster); ok {
+		return p.mergeRoster(records.Pieces)
 	}
 	return nil
 }
