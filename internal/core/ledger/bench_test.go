@@ -114,7 +114,7 @@ type host struct {
 }
 
 func newHost(b *testing.B) *host {
-	fileCache, err := diskstore.OpenFileCache(b.TempDir())
+	fileCache, err := diskstore.OpenFileCache(b.TempDir(), [32]byte{1})
 	storetest.Must(b, err)
 	h := &host{b: b, store: openStore(b, b.TempDir()), fileCache: fileCache}
 	h.open()

@@ -1,16 +1,25 @@
 package verify
 
 import (
+	"bytes"
+	"os"
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"lifeboat/internal/storage/store/diskstore"
 )
 
 func TestEmptyDecodedPagesAndFileManagersFilesAreNotDamage(t *testing.T) {
-	damage := decodedPages(fstest.MapFS{
+	dir := t.TempDir()
+	err := os.CopyFS(dir, fstest.MapFS{
 		".DS_Store": {Data: []byte("x")}, "._a.sheet2": {Data: []byte("x")}, "Thumbs.db": {Data: []byte("x")},
-		"older.sheet1": {Data: []byte("x")}, "empty.sheet2": {}, "garbled.sheet2": {Data: []byte("not a sheet")},
+		"older.sheet1": {Data: []byte("x")}, "empty.sheet2": {}, "garbled.sheet2": {Data: bytes.Repeat([]byte("not a sheet"), 9)},
 	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	damage := decodedPages(diskstore.ReadFileCache(dir, [32]byte{}))
 	if len(damage) != 1 || !strings.Contains(damage[0], "garbled") {
 		t.Fatalf("only the garbled file is damaged, but got %q", damage)
 	}

@@ -47,7 +47,9 @@ func Folder(dir string) (Report, error) {
 		return Report{}, err
 	}
 	report := Store(st, site)
-	report.Damage = append(report.Damage, decodedPages(folder.ReadFileCache(dir))...)
+	if id, err := folder.LoadIdentity(dir); err == nil {
+		report.Damage = append(report.Damage, decodedPages(folder.ReadFileCache(dir, id))...)
+	}
 	return report, nil
 }
 

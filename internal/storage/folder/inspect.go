@@ -3,10 +3,10 @@ package folder
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -28,8 +28,10 @@ func ReadStore(dir string) (*diskstore.Store, error) {
 	return diskstore.Open(filepath.Join(dir, name), diskstore.Options{ReadOnly: true})
 }
 
-// ReadFileCache is the files in the file cache of a server's folder.
-func ReadFileCache(dir string) fs.FS { return os.DirFS(filepath.Join(dir, fileCacheDir)) }
+// ReadFileCache opens the file cache of a server's folder for reading.
+func ReadFileCache(dir string, id *kit.Identity) store.FileCache {
+	return diskstore.ReadFileCache(filepath.Join(dir, fileCacheDir), id.DiskKey())
+}
 
 // NeverServed reports whether dir was made by Init, and has yet to open the site's first term.
 func NeverServed(dir string) bool { return exists(dir, newSiteFile) }

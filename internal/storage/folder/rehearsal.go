@@ -36,7 +36,7 @@ func (s *Server) OpenScratch() (*Scratch, error) {
 	if err != nil {
 		return nil, err
 	}
-	fileCache, err := diskstore.OpenFileCache(filepath.Join(dir, fileCacheDir))
+	fileCache, err := diskstore.OpenFileCache(filepath.Join(dir, fileCacheDir), s.Identity.DiskKey())
 	if err != nil {
 		return nil, errors.Join(err, st.Close())
 	}

@@ -84,7 +84,7 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	var fileCache *diskstore.FileCache
 	s.Identity, err = identity(dir, k)
 	if err == nil {
-		fileCache, err = diskstore.OpenFileCache(filepath.Join(dir, fileCacheDir))
+		fileCache, err = diskstore.OpenFileCache(filepath.Join(dir, fileCacheDir), s.Identity.DiskKey())
 	}
 	if err != nil {
 		st.Close()
@@ -102,7 +102,7 @@ func ReadServer(dir string) (*Server, error) {
 		return nil, err
 	}
 	st, err := ReadStore(dir)
-	fileCache := diskstore.ReadFileCache(filepath.Join(dir, fileCacheDir))
+	fileCache := diskstore.ReadFileCache(filepath.Join(dir, fileCacheDir), id.DiskKey())
 	return &Server{Dir: dir, Identity: id, Store: st, FileCache: diskstore.NewSpool(fileCache, spoolBytes)}, err
 }
 

@@ -9,15 +9,21 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"lifeboat/internal/storage/cryptfile"
+	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/store"
 )
 
 // drafts is the folder, inside a file cache, of files that are still being written.
 const drafts = ".drafts"
 
-// A FileCache is a store.FileCache with a file for each name. It never syncs.
+// encryptedMark is an empty folder, inside a file cache, which says that its files are encrypted.
+const encryptedMark = ".encrypted"
+
+// A FileCache is a store.FileCache with an encrypted file for each name. It never syncs. Names are not encrypted.
 type FileCache struct {
 	dir  string
+	key  cryptfile.Key
 	full atomic.Bool
 	open handles
 	// Throttle is as in Options. It must be set before the first Put.
@@ -25,15 +31,38 @@ type FileCache struct {
 }
 
 // OpenFileCache makes the folder if need be. The caller must own it, as by holding the store beside it.
-func OpenFileCache(dir string) (*FileCache, error) {
+func OpenFileCache(dir string, key cryptfile.Key) (*FileCache, error) {
+	if err := clearUnencrypted(dir); err != nil {
+		return nil, err
+	}
 	if err := os.RemoveAll(filepath.Join(dir, drafts)); err != nil {
 		return nil, err
 	}
-	return &FileCache{dir: dir}, os.MkdirAll(filepath.Join(dir, drafts), 0o700)
+	return &FileCache{dir: dir, key: key}, os.MkdirAll(filepath.Join(dir, drafts), 0o700)
+}
+
+// clearUnencrypted deletes a file cache of 0.6.0 or before. The mark is made only once that is durable, so no power cut
+// leaves a readable file in a marked folder.
+func clearUnencrypted(dir string) error {
+	mark := filepath.Join(dir, encryptedMark)
+	if _, err := os.Stat(mark); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(mark, 0o700)
+	}
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, file.Name())))
+	}
+	if err := errors.Join(err, durable.SyncDir(dir)); err != nil {
+		return err
+	}
+	return os.Mkdir(mark, 0o700)
 }
 
 // ReadFileCache is for reading a file cache that may have an owner, or be on a read-only disk. It touches nothing.
-func ReadFileCache(dir string) *FileCache { return &FileCache{dir: dir} }
+func ReadFileCache(dir string, key cryptfile.Key) *FileCache { return &FileCache{dir: dir, key: key} }
 
 // Put implements store.FileCache.
 func (s *FileCache) Put(name string, write func(io.Writer) error) error {
@@ -45,7 +74,8 @@ func (s *FileCache) Put(name string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(throttled{draft, s.Throttle}), draft.Close()); err == nil {
+	encrypted := cryptfile.NewWriter(throttled{draft, s.Throttle}, s.key, name)
+	if err = errors.Join(write(encrypted), encrypted.Close(), draft.Close()); err == nil {
 		s.open.drop(name)
 		err = os.Rename(draft.Name(), path)
 	}
@@ -72,18 +102,18 @@ func (s *FileCache) Read(name string, off, n int) ([]byte, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	open := handle{file: file, size: info.Size()}
+	open := handle{file: file, content: cryptfile.NewReader(file, info.Size(), s.key, name)}
 	defer s.open.keep(name, open)
 	return open.read(off, n)
 }
 
 func (h handle) read(off, n int) ([]byte, error) {
 	// The range may come from a damaged file, so it is checked before anything is allocated.
-	if off < 0 || n < 0 || int64(n) > h.size-int64(off) {
+	if off < 0 || n < 0 || int64(n) > h.content.Size()-int64(off) {
 		return nil, io.ErrUnexpectedEOF
 	}
 	data := make([]byte, n)
-	if _, err := h.file.ReadAt(data, int64(off)); err != nil {
+	if _, err := h.content.ReadAt(data, int64(off)); err != nil {
 		return nil, err
 	}
 	return data, nil
@@ -101,7 +131,7 @@ func (s *FileCache) List() map[string]int {
 	files, _ := os.ReadDir(s.dir) // what cannot be listed is recomputed
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && info.Mode().IsRegular() {
-			list[file.Name()] = int(info.Size())
+			list[file.Name()] = int(cryptfile.ContentLength(info.Size()))
 		}
 	}
 	return list

@@ -4,6 +4,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"lifeboat/internal/storage/cryptfile"
 )
 
 const (
@@ -20,8 +22,8 @@ type handles struct {
 }
 
 type handle struct {
-	file *os.File
-	size int64 // a file cache's files never change
+	file    *os.File
+	content *cryptfile.Reader // it keeps the file's length, since a file cache's files never change
 }
 
 // find gives a handle that may be closed at any time. A read then fails, and touches no other file.

@@ -65,7 +65,7 @@ func TestContract(t *testing.T) {
 			storetest.Store(t, func(t *testing.T) storetest.Subject { return subject(t, t.TempDir(), options) })
 		})
 	}
-	fileCache, err := OpenFileCache(t.TempDir())
+	fileCache, err := OpenFileCache(t.TempDir(), [32]byte{1})
 	must(t, err)
 	storetest.FileCache(t, fileCache, fileCache.SetFull)
 }
