@@ -28,7 +28,8 @@ type Clones struct {
 type line struct {
 	id    event.PhoneID
 	boots []uint64 // oldest first
-	// revenants is the latest boot of each device that has come since the line was retired, and is not erased.
+	// revenants is the latest boot of each device that has come since the line was revoked or retired, and is not erased.
+	// None is among the earlier boots of one that follows it.
 	revenants []uint64
 	greeted   bool // it has shown its boots since this server started, or last closed a term
 }
@@ -55,18 +56,16 @@ func (k *Clones) line(id event.PhoneID) (_ *line, ok bool) {
 // Check takes the boots of a device that is connecting on a line, and reports whether it may be admitted now.
 // If not, it may return a change that the roster needs first, but only while a term is open. Call Save next.
 func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok bool, needed *roster.Change) {
-	if h.Member.Revoked && !h.Member.Retired {
-		return true, nil
-	}
 	l, readable := k.line(h.Member.Line)
 	switch {
 	case !readable:
 		return false, nil
-	case h.Member.Retired:
+	case h.Member.Revoked || h.Member.Retired:
 		k.noteRevenant(l, boots)
 		return true, nil
-	case !h.Member.Superseded && l.mayBeOneDevice(boots):
-		if len(l.boots) == 0 || boots[len(boots)-1] != l.lastBoot() {
+	case !h.Member.Superseded && l.mayBeOneDevice(boots) && l.onlyRevenantIs(boots):
+		if len(l.boots) == 0 || boots[len(boots)-1] != l.lastBoot() || len(l.revenants) > 0 {
+			l.revenants = l.revenants[:0]
 			k.remember(l, boots)
 			h.Rebooted = true
 		}
@@ -74,6 +73,8 @@ func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok boo
 		return true, nil
 	case !termOpen:
 		return false, nil
+	case !l.onlyRevenantIs(boots):
+		return false, k.splitRevenant(h.Member.Phone, l, boots)
 	case h.Member.Superseded: // it has turned out to exist, so the roll call waits for it again
 		return false, &roster.Change{WriteOff: &roster.WriteOff{Line: h.Member.Line, Undo: true}}
 	}
