@@ -126,6 +126,12 @@ func (s *Server) FormerGaps() event.Spans { return s.history.FormerGaps() }
 // Has reports whether an event has been stamped.
 func (s *Server) Has(id event.ID) bool { return len(s.history.Provable(id)) > 0 }
 
+// HasBody reports whether an event is here in full, and not only named by an index.
+func (s *Server) HasBody(id event.ID) bool {
+	stamps := s.history.Provable(id)
+	return len(stamps) > 0 && s.ledger.Holds(stamps[0])
+}
+
 // Absent is those of some positions that are known to exist, and of which not even the index is here.
 func (s *Server) Absent(set event.Spans) event.Spans {
 	return set.Intersect(s.history.Extent).Minus(s.ledger.Known())

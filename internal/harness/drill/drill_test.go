@@ -127,17 +127,35 @@ func TestEveryLineIsWrittenAndAccountedFor(t *testing.T) {
 	}
 }
 
-func TestASleeperIsWaitedForButDoesNotCountInTheRebuild(t *testing.T) {
-	t.Parallel()
-	report := pass(t, drill.Options{Scenario: small(t, "", destroyed, replaced,
+// withSleeper has one phone sleep until 490 s after the replacement starts, and another never come back.
+func withSleeper(t *testing.T, fields string) *drill.Report {
+	t.Helper()
+	report := pass(t, drill.Options{Scenario: small(t, fields, destroyed, replaced,
 		`{"at_s": 50, "do": "phone_asleep", "phones": "3", "for_s": 500}`,
 		`{"at_s": 50, "do": "phone_offline", "phones": "2"}`)})
-	rebuild := report.Rebuilds[0]
-	if rebuild.AwakePhones != 4 || *rebuild.RebuildS > 480 || *rebuild.AllPhonesS < 480 {
-		t.Errorf("want 4 phones at once, and the sleeper after 490 s:\n%v", report)
+	if rebuild := report.Rebuilds[0]; rebuild.AwakePhones != 4 || *rebuild.RebuildS > 480 {
+		t.Errorf("want a rebuild from 4 phones, which does not wait for the sleeper:\n%v", report)
 	}
 	if report.State != "caught-up" || report.Unheard != 1 || report.Recovered >= report.Written {
-		t.Errorf("want one phone unheard, with its writes:\n%v", report)
+		t.Errorf("want the sleeper heard, and one phone unheard, with its writes:\n%v", report)
+	}
+	return report
+}
+
+func TestASleeperIsWaitedForButDoesNotCountInTheRebuild(t *testing.T) {
+	t.Parallel()
+	// Browsers cannot copy to each other, so the sleeper has the only copy of its writes.
+	report := withSleeper(t, `"phones": {"native": "none"},`)
+	if *report.Rebuilds[0].AllPhonesS < 480 {
+		t.Errorf("want the sleeper's writes after 490 s:\n%v", report)
+	}
+}
+
+func TestASleeperWhoseWritesAreCarriedDelaysNothing(t *testing.T) {
+	t.Parallel()
+	report := withSleeper(t, "")
+	if *report.Rebuilds[0].AllPhonesS > 480 {
+		t.Errorf("want the sleeper's writes from their holders, before it wakes:\n%v", report)
 	}
 }
 

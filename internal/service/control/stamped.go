@@ -18,7 +18,7 @@ func (c *Client) Stamped(ctx context.Context, ids stretch.Ranges) (stretch.Range
 func (h handlers) stamped(ctx context.Context, ids stretch.Ranges) (stretch.Ranges, error) {
 	return query(ctx, h.backend, func(s *server.Server) (stamped stretch.Ranges) {
 		for _, r := range ids {
-			for counter := r.From; counter <= r.To && s.Has(r.At(counter)); counter++ {
+			for counter := r.From; counter <= r.To && s.HasBody(r.At(counter)); counter++ {
 				stamped.Add(r.At(counter))
 			}
 		}

@@ -54,7 +54,7 @@ func (d *debt) settle(r Reading, book *logbook.Book) {
 	d.essential = strike(d.essential, r.Essential.Covers)
 	d.unstamped = strike(d.unstamped, func(id event.ID) bool {
 		w, known := book.Find(id)
-		return !known || w.SetAside || w.Position.Term != 0 && r.Held.Has(w.Position)
+		return !known || w.SetAside || r.Delivered.Has(id) || w.Position.Term != 0 && r.Held.Has(w.Position)
 	})
 	d.carried = d.carried.Minus(r.Delivered)
 	if len(d.recent)+len(d.essential)+d.waiting() == 0 {

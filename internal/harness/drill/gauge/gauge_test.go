@@ -86,3 +86,26 @@ func TestALostPhoneIsNotWaitedFor(t *testing.T) {
 		t.Error("the rebuild still waits for the lost phone")
 	}
 }
+
+// A sleeper's writes are in once their holders have delivered them, however late the sleeper gets its receipts.
+func TestASleeperWhoseWritesWereCarriedBringsNothingNew(t *testing.T) {
+	book := logbook.New(2)
+	carried := write(book, 1, 50, false)
+	holder := holding(10)
+	holder.Carried.Add(carried)
+	g := gauge.New(book, 100, []gauge.Phone{{N: 0, Awake: true, Held: holder}, {N: 1, Held: holding(10, carried)}})
+	g.Begin(gauge.Reading{T: 100})
+	stamp := event.Position{Term: fresh, Seq: 1}
+	g.Observe(gauge.Reading{T: 101, Term: fresh, Held: upTo(10)})
+	delivered := gauge.Reading{T: 102, Term: fresh, Held: upTo(10).Extend(stamp.Span()), Delivered: holder.Carried}
+	g.Observe(delivered)
+	g.Came(1)
+	delivered.T = 400
+	g.Observe(delivered)
+	book.Told(401, []phone.Notice{{ID: carried, State: event.Stamped, Position: stamp}})
+	delivered.T = 401
+	g.Observe(delivered)
+	if r := g.Result(500); *r.RebuildS != 2 || *r.AllPhonesS != 2 {
+		t.Errorf("rebuilt after %v s, and all phones after %v s; want 2 s for both", *r.RebuildS, *r.AllPhonesS)
+	}
+}

@@ -99,6 +99,11 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"an absent entry is counted twice", "false", func(s *site) { s.absentEntry(5, 2) }},
 		{"a carried write is not taken", "lost", func(s *site) { s.copied(3, 0, 1); s.destroyLast() }},
 		{"a copied write is nowhere after two losses", "lost", func(s *site) { s.copied(3, 2); s.destroyLast(); s.destroyLast() }},
+		{"an author drops a write that only absent phones carry", "lost", func(s *site) {
+			s.copied(3, 0, 1, 2)
+			s.away(0, 1, 2)
+			s.Disks[3].Outbox = nil
+		}},
 		{"copied, on two phones", "false", func(s *site) { s.copied(3, 2); s.away(2, 3) }},
 		{"copied, on a phone and its clone", "false", func(s *site) {
 			s.copied(3, 1, 2)

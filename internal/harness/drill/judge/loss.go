@@ -48,11 +48,12 @@ func (t *trial) owed(n number, h holding) string {
 		return "reachable phones hold it, or the server said that it had fetched it"
 	case slices.Contains(t.Durable, w.Position.Term):
 		return "it was stamped on a disk that the server still has"
-	case h.anywhere(): // it waits on a phone that has not come
+	case h.copies > 0: // it waits on a phone that has not come
 	case w.Local && !w.Safe && t.intact(w) && t.survives(w.Phone):
 		return "it was never safe, and its phone lives"
 	case w.Safe && t.Custody && t.Losses-w.Losses < event.SafeCopies:
 		return "it was safe, and at most two phones were lost"
+	case h.anywhere(): // its author is gone, and a holder has not come
 	case w.Copied && t.Custody && t.Losses-w.Losses < event.SafeCopies:
 		return "it was copied, and at most two phones were lost"
 	}
