@@ -1,7 +1,9 @@
 package sim_test
 
 import (
+	"fmt"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -35,6 +37,17 @@ var peerMutants = []struct {
 		{"core/server/carried.go", "s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential)", "false"},
 	}},
 	{"lost copies are not made again", "are-made-again", "carried is", []edit{{"core/mesh/copies.go", " && !h.lost", ""}}},
+	{"old stretches are not locked", "are-locked-after-a-day", "locked is", []edit{{"core/carry/lock.go", "lockAfter = 23 * time.Hour", "lockAfter = 2300 * time.Hour"}}},
+	{"a photo travels with the doses", "many-photos-delay-no-dose", "copied is", []edit{{"core/phone/outbox.go", "o.largeIDs.Add(w.id)", ""}}},
+	{"photos may fill a holder", "of-photos-leave-room-for-doses", "copied is", []edit{{"core/mesh/holder.go", "largeShare = 75", "largeShare = 100"}}},
+	{"a revoked holder taints what it carries", "from-a-revoked-holder", "events is", []edit{
+		{"core/server/carried.go", "doubted := author.Revoked &&", "doubted := holder.Revoked || author.Revoked &&"},
+	}},
+	{"a carried write fills no hole", "fill-the-hole-of-a-first-stamp", "events is", []edit{{"core/server/stamp.go", "s.rebuild.filler.Offer(at, nil, e)", ""}}},
+	{"a closing erases what a holder carries", "outlive-a-closing", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
+	{"nobody awaits a lost author's write", "of-a-thin-page-are-released", check.ErrWaited.Error(), []edit{
+		{"core/server/carried.go", "s.writes.replicator.AwaitOutside(unawaited)", ""},
+	}},
 }
 
 func TestTurningOffARuleOfCopyingIsCaught(t *testing.T) {
@@ -45,9 +58,15 @@ func TestTurningOffARuleOfCopyingIsCaught(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			out, err := exec.Command(buildSoak(t, overlay), "-replay", "testdata/copies-"+mutant.story+".txt").CombinedOutput()
-			if end := string(out[max(0, len(out)-500):]); err == nil || !strings.Contains(end, mutant.finding) {
-				t.Fatalf("not caught as %q (%v):\n%s", mutant.finding, err, end)
+			soak, story := buildSoak(t, overlay), "testdata/copies-"+mutant.story+".txt"
+			out, err := exec.Command(soak, "-replay", story).CombinedOutput()
+			if end := string(out[max(0, len(out)-500):]); err != nil && strings.Contains(end, mutant.finding) {
+				return
+			}
+			// A story that depends on timing drifts as the protocol changes, so it is played with other seeds too.
+			out, _ = exec.Command(soak, "-story", story, "-n", fmt.Sprint(storySeeds), "-until", mutant.finding).CombinedOutput()
+			if !regexp.MustCompile(`(?s)seed \d+: .*` + mutant.finding).Match(out) {
+				t.Fatalf("not caught as %q:\n%.2000s", mutant.finding, out)
 			}
 		})
 	}
