@@ -63,3 +63,26 @@ The old files needed only three renames to run against the new fold. Eleven test
 | The mutants | As strict | Each must still break its own promise. A stored story may now catch it, which no longer shows that a drawn one would. |
 
 The drill holds the phones' timers while they copy the part of an outage that it skips. No older check rested on that, but such a stretch cannot show a hub that gives up on a slow holder.
+
+## A second reading, from 2c76f0ce to 71b4fec6
+
+Another model that wrote none of them read the later changes, and the two lists of looser checks above. These verdicts are model-labelled too.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `export/agreement_test.go` | Stricter | Any discharge used to excuse an `unknown` order. Now the chart must have an alert about its stay, place or identity. |
+| The mutant "one that fails its proof is never tried" | Rightly replaced | It now cuts off both ways of using doubted symbols, and was seen to be caught. With only the older way cut off, `TestAnyRightSharesAmongSixDoubtedOnesAreFound` fails. |
+| Mutants' seeds and stories; 300 seeds for a story, where it was 100 | As strict | They only say where to look. The five mutants whose stories or edits changed were each seen to break their promise. |
+| `returns_test.go`, `truth_test.go`, `listen_test.go`, `speed/copies.js` | Stricter | They only add cases. |
+
+| Listed as still looser | Verdict |
+| --- | --- |
+| K49 | **Strict again.** Nothing showed that a second is wrong for a disk that syncs in 100 ms: three commits in a row take 600 ms. The timed test is back, as an expected failure. |
+| `clinic/namedmoves_test.go` | **Not shown wrong.** An order that is due in the whole chart is neither due nor unknown once the move's body is missing. A gap must make it unknown. The older question still failed at 71b4fec6. |
+| K35 | Shown wrong. Its file has the attempt: passing two hung handshakes in 10 s shuts a phone out of a server whose handshakes take 7 s, which another test forbids. |
+| K5, K15, K17, K42, N353, N354 | Shown wrong. Each file gives two histories that no node can tell apart, and that need opposite answers. |
+| K46 | Shown wrong while any other body of the run is lost. Where all come back, a mismatch could be found, and could not be laid to one body. The checkpoint still finds it. |
+| The disk store's N327 | Rightly replaced. It rewrote records at random to stand for a phone's outbox, and a test now shows that a phone rewrites none. |
+| Returns from paper; patient lists | Rightly replaced. The design now asks where it used to guess, and the tests forbid a wrong answer before that. |
+| N362, N329 | Still looser for data that 0.6.0 stored. This reading did not mend that. |
+| The simulator's wait for a sync | Shown wrong, as above. |

@@ -2,6 +2,7 @@ package serverhost
 
 import (
 	"crypto/rand"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/event"
@@ -17,14 +19,14 @@ import (
 	"lifeboat/internal/storage/store/diskstore"
 )
 
-func TestEveryWriteBecomesSafeOnDisksThatTakeATenthToSync(t *testing.T) {
+func TestWritesAreSafeWithinASecondOnDisksThatTakeATenthToSync(t *testing.T) {
 	t.Parallel()
 	const writes = 100
 	slow := diskstore.Options{SyncDelay: 100 * time.Millisecond}
 	dir := t.TempDir()
 	check(folder.Init(dir, must(kit.New("Test", nil, time.Now(), rand.Reader))))
 	s := run(t, Config{Dir: dir, Disk: slow})
-	var safe sync.Map
+	var safeAt sync.Map
 	var phones []*phonehost.Host
 	for range 4 {
 		var invitation wire.Invitation
@@ -37,7 +39,7 @@ func TestEveryWriteBecomesSafeOnDisksThatTakeATenthToSync(t *testing.T) {
 			Report: func(out phone.Output) {
 				for _, n := range out.Notices {
 					if n.State == event.Safe {
-						safe.Store(n.ID, true)
+						safeAt.Store(n.ID, time.Now())
 					}
 				}
 			},
@@ -49,15 +51,21 @@ func TestEveryWriteBecomesSafeOnDisksThatTakeATenthToSync(t *testing.T) {
 		check(p.Enrolled(t.Context()))
 	}
 
-	var ids []event.ID
+	madeAt := map[event.ID]time.Time{}
 	for i := range writes {
-		ids = append(ids, must(phones[i%len(phones)].Write(dose)))
+		madeAt[must(phones[i%len(phones)].Write(dose))] = time.Now()
 		time.Sleep(30 * time.Millisecond)
 	}
-	for _, id := range ids {
+	var waits []time.Duration
+	for id, made := range madeAt {
 		eventually(t, "each write is safe", func() bool {
-			_, ok := safe.Load(id)
+			safe, ok := safeAt.Load(id)
+			if ok {
+				waits = append(waits, safe.(time.Time).Sub(made))
+			}
 			return ok
 		})
 	}
+	slices.Sort(waits)
+	knownbug.Expect(t, "K49", waits[98] < time.Second, "half were safe in %v, and 99 of 100 in %v", waits[49], waits[98])
 }
