@@ -28,6 +28,7 @@ const (
 	statusFile   = "status.json"
 	missingFile  = "missing.json"
 	scenarioFile = "scenario.json"
+	timesFile    = "times.json"
 	reportFile   = "report.json"
 )
 
@@ -38,6 +39,13 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 	report := &Report{Name: d.Scenario.Name, Seed: d.Scenario.Seed, EndedS: math.Round(d.stage.Clock.T()), Rebuilds: []Rebuild{}}
 	servers := d.measure(report, director.routine)
 	d.measureOutage(report, director.outage)
+	for _, r := range report.Rebuilds { // judging a large site takes minutes
+		d.say("not yet judged: server %s had the charts in use %s, and settled %s, with %.1f s of CPU, %.1f in its loop, and %.0f MiB",
+			r.Server, after(r.ChartsInUseS), after(r.SettledS), r.ServerCPUS, r.LoopCPUS, r.ServerPeakMiB)
+	}
+	if err := d.writeJSON(timesFile, report.Rebuilds); err != nil {
+		return nil, err
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.judge(groupCtx, last, report) })
 	group.Go(func() error { return d.setFloors(groupCtx, servers, report.Rebuilds) })

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/scenario"
@@ -42,6 +44,8 @@ type drill struct {
 	input    input
 	site     *history.Site
 	stage    *stage.Stage
+	feed     stage.Feed // the lines that follow the history
+	stopFeed func()
 
 	saying sync.Mutex
 }
@@ -50,7 +54,12 @@ type drill struct {
 // However it ends, it leaves no process or temporary file behind.
 func Run(ctx context.Context, options Options) (report *Report, err error) {
 	d := &drill{Options: options, began: time.Now()}
-	d.work, err = os.MkdirTemp("", "lifeboat-drill-")
+	if d.Site != "" {
+		if err := os.MkdirAll(d.Site, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	d.work, err = os.MkdirTemp(d.Site, "lifeboat-drill-")
 	if err != nil {
 		return nil, err
 	}
@@ -66,8 +75,10 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := d.openOut(); err != nil {
 		return nil, err
 	}
+	d.stopFeed = func() {}
+	defer func() { d.stopFeed() }()
 	if err := d.prepare(ctx); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("preparing the site: %w", err)
 	}
 	return d.perform(ctx)
 }
@@ -87,7 +98,7 @@ func (d *drill) openOut() error {
 	if err := os.MkdirAll(d.Out, 0o750); err != nil {
 		return err
 	}
-	names := []string{historyFile, exportFile, statusFile, missingFile, reportFile, stage.LogFile(scenario.FirstServer)}
+	names := []string{historyFile, exportFile, statusFile, missingFile, timesFile, reportFile, stage.LogFile(scenario.FirstServer)}
 	for _, step := range d.Scenario.Timeline {
 		names = append(names, stage.LogFile(step.Server))
 	}
@@ -115,22 +126,54 @@ func (d *drill) prepare(ctx context.Context) (err error) {
 		plan.From = min(plan.From, steps[0].AtS)
 	}
 	d.say("drill %q: %d phones, about %d writes", s.Name, s.Phones.Count, plan.Writes)
-	if dir := filepath.Join(d.work, "site"); d.Site == "" {
-		d.site, err = history.Prepare(ctx, dir, plan)
-	} else {
-		d.site, err = history.Reuse(ctx, d.Site, dir, plan, d.AnyBuild)
+	dir := filepath.Join(d.work, "site")
+	if d.Site == "" {
+		return d.prepareBesideFeed(ctx, dir, plan, history.Prepare)
 	}
+	kept, err := history.Find(d.Site, plan, d.AnyBuild)
 	if err != nil {
-		return fmt.Errorf("preparing the site: %w", err)
+		return err
 	}
-	return nil
+	if moreToCome := s.WritesPerS*(s.RunS-until) > float64(plan.Writes); moreToCome || d.Events != "" {
+		return d.prepareBesideFeed(ctx, dir, plan, kept.Reuse)
+	}
+	return d.reuseWithLines(ctx, dir, plan, kept)
+}
+
+// prepareBesideFeed makes the site, and meanwhile reads past the lines of its history.
+func (d *drill) prepareBesideFeed(ctx context.Context, dir string, plan history.Plan, prepare func(context.Context, string, history.Plan) (*history.Site, error)) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		d.site, err = prepare(groupCtx, dir, plan)
+		return err
+	})
+	d.feed, d.stopFeed = feedOf(groupCtx, d.input.source, plan.Until, d.Scenario.RunS)
+	return group.Wait()
+}
+
+// reuseWithLines takes a kept site, and the lines that follow its history. It makes whichever is not there yet.
+func (d *drill) reuseWithLines(ctx context.Context, dir string, plan history.Plan, kept history.Kept) error {
+	lines, draft := filepath.Join(kept.Dir, linesName(d.Scenario)), filepath.Join(d.work, "lines")
+	_, absent := os.Stat(lines)
+	group, groupCtx := errgroup.WithContext(ctx)
+	if absent != nil {
+		group.Go(func() error { return saveLines(groupCtx, draft, d.input.source, plan.Until) })
+	}
+	group.Go(func() (err error) {
+		d.site, err = kept.Reuse(groupCtx, dir, plan)
+		return err
+	})
+	err := group.Wait()
+	if err == nil && absent != nil {
+		err = os.Rename(draft, lines)
+	}
+	d.feed, d.stopFeed = feedOf(ctx, savedLines(lines), plan.Until, d.Scenario.RunS)
+	return err
 }
 
 // perform runs the site with real servers, from the end of its history, and judges it.
 func (d *drill) perform(ctx context.Context) (report *Report, err error) {
 	from := liveFrom(d.Scenario)
-	feed, stopFeed := d.input.feed(ctx, from, d.Scenario.RunS)
-	defer stopFeed()
 	d.say("starting server %s and the phones, on the radio", scenario.FirstServer)
 	clock := drilltime.New(d.site.Epoch, from)
 	d.stage, err = stage.Open(ctx, stage.Config{
@@ -141,7 +184,7 @@ func (d *drill) perform(ctx context.Context) (report *Report, err error) {
 		return nil, err
 	}
 	director := newDirector(d.stage, d.Events != "")
-	if err := director.run(ctx, from, feed); err != nil {
+	if err := director.run(ctx, from, d.feed); err != nil {
 		return nil, errors.Join(d.stage.Crashed(), err)
 	}
 	return d.conclude(ctx, director)

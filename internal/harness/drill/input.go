@@ -96,9 +96,9 @@ func rereadable(path, work string) (string, error) {
 	return to.Name(), errors.Join(err, to.Close())
 }
 
-// feed gives the lines that are due from one time to another. It reads past the earlier ones before it returns.
-func (in *input) feed(ctx context.Context, from, to float64) (stage.Feed, func()) {
-	next, stop := iter.Pull2(in.source)
+// feedOf gives the lines that are due from one time to another. It reads past the earlier ones before it returns.
+func feedOf(ctx context.Context, source workload.Source, from, to float64) (stage.Feed, func()) {
+	next, stop := iter.Pull2(source)
 	line, err, more := next()
 	for more && err == nil && line.T < from && ctx.Err() == nil {
 		line, err, more = next()

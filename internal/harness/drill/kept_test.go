@@ -1,6 +1,7 @@
 package drill_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,5 +37,26 @@ func TestPhotosComeBackWithTheRest(t *testing.T) {
 	wantAll(t, report, "whole")
 	if fetched := report.Rebuilds[0].FetchedBytes; fetched < 1_000_000 {
 		t.Errorf("six hours of photos came back in %d bytes", fetched)
+	}
+}
+
+func TestADrillLeavesTheKeptSiteAsItWas(t *testing.T) {
+	t.Parallel()
+	sites := t.TempDir()
+	run := func() (written int, files map[string]string) {
+		harm := `{"at_s": 1, "do": "phone_corrupted", "phones": "1", "mode": "bit_flips", "amount": 0.001}`
+		report := pass(t, drill.Options{Scenario: small(t, "", destroyed, harm, replaced), Site: sites})
+		paths, _ := filepath.Glob(filepath.Join(sites, "*", "phones", "*", "*", "*"))
+		files = map[string]string{}
+		for _, path := range paths {
+			data, _ := os.ReadFile(path)
+			files[path] = string(data)
+		}
+		return report.Written, files
+	}
+	written, before := run()
+	again, after := run()
+	if len(before) == 0 || !maps.Equal(before, after) || again != written {
+		t.Errorf("%d files, of which some changed: %t; %d writes, and then %d", len(before), !maps.Equal(before, after), written, again)
 	}
 }

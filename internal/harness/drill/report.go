@@ -90,6 +90,7 @@ func (r *Report) String() string {
 		line("every write", "stamped in %.0f ms and safe in %.0f ms at p99, of %d", rebuild.AllStampedP99Ms, rebuild.AllSafeP99Ms, rebuild.AllSamples)
 		line("with no backlog", "stamped in %.0f ms at p99, of %d", rebuild.WriteP99Ms, rebuild.WriteSamples)
 		line("server", "%.1f s of CPU, %.0f MiB", rebuild.ServerCPUS, rebuild.ServerPeakMiB)
+		line("its loop", "%.1f s of CPU until settled; then %.0f%% of a core in its busiest %.0f s", rebuild.LoopCPUS, 100*rebuild.Share, rebuild.OverS)
 		air := rebuild.Air
 		line("airtime", "%-27s %-27s %s", "small turns", "large turns", "slow phones")
 		line("  up", "%-27s %-27s %s", turns(air.UpSmall), turns(air.UpLarge), turns(air.UpSlow))

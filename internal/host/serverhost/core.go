@@ -53,6 +53,8 @@ type hooks struct {
 	hasPeers func() bool
 	// drained sees the server after each drain, before anything is sent.
 	drained func(*server.Server)
+	// turn is as Config.Turn.
+	turn func(work func())
 }
 
 func startCore(s *server.Server, st store.Store, source clock.Source, workers int, h hooks, log *slog.Logger) *core {

@@ -64,6 +64,8 @@ type Config struct {
 	Listening func(address string)
 	// Opened, if set, is given the deciding code each time that this server comes to lead, before any input.
 	Opened func(*server.Server)
+	// Turn, if set, is given each turn of the leader's loop to run, so that it can be timed.
+	Turn func(work func())
 	// WrapStore, if set, is put between the server and its store.
 	WrapStore func(store.Store) store.Store
 	// SampleRetry is how often it looks whether the daily sample of a rehearsal is due. The default is an hour.

@@ -32,7 +32,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	if h.cfg.Opened != nil {
 		h.cfg.Opened(s)
 	}
-	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations}, h.cfg.Log)
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turn: h.cfg.Turn}, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()
 	defer h.setRole(role{})

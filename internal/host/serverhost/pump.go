@@ -14,24 +14,38 @@ func (c *core) pump(ctx context.Context) {
 	defer c.dropLinks()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
+	turn := c.turn
+	if turn == nil {
+		turn = func(work func()) { work() }
+	}
 	var waiting []server.Job
 	for ctx.Err() == nil {
 		select {
 		case <-ticker.C:
-			c.noticePause()
-			c.takeInputs() // first, since a phone whose message is still in the queue would seem silent
-			c.server.Tick(c.clock())
+			turn(func() {
+				c.noticePause()
+				c.takeInputs() // first, since a phone whose message is still in the queue would seem silent
+				c.server.Tick(c.clock())
+				waiting = c.handOut(append(waiting, c.drain()...))
+			})
 		case input := <-c.inputs:
-			c.take(input)
-			c.takeInputs()
-		}
-		waiting = append(waiting, c.drain()...)
-		for len(waiting) > 0 && len(c.jobs) < cap(c.jobs) {
-			c.jobs <- waiting[0]
-			waiting[0] = nil
-			waiting = waiting[1:]
+			turn(func() {
+				c.take(input)
+				c.takeInputs()
+				waiting = c.handOut(append(waiting, c.drain()...))
+			})
 		}
 	}
+}
+
+// handOut gives the workers as many jobs as they have room for, and returns the rest.
+func (c *core) handOut(jobs []server.Job) []server.Job {
+	for len(jobs) > 0 && len(c.jobs) < cap(c.jobs) {
+		c.jobs <- jobs[0]
+		jobs[0] = nil
+		jobs = jobs[1:]
+	}
+	return jobs
 }
 
 func (c *core) takeInputs() {

@@ -58,6 +58,7 @@ type Gauge struct {
 
 	start, last Reading
 	done        *Reading // the one that completed the rebuild
+	loop        loopWatch
 	settled     *Reading // the first, from then on, at which the backlog was safe
 	opened      float64  // when the server was first seen stamping
 	series      []Point
@@ -119,6 +120,9 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 	}
 	if g.done != nil && g.settled == nil && unsafe == 0 {
 		g.settled = &r
+	}
+	if g.settled != nil {
+		g.loop.observe(r)
 	}
 	g.countWaiting()
 	return completes

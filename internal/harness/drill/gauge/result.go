@@ -33,6 +33,8 @@ type Result struct {
 	WriteSamples  int     `json:"write_samples"`
 	ServerCPUS    float64 `json:"server_cpu_s"`
 	ServerPeakMiB float64 `json:"server_peak_mib"`
+	LoopCPUS      float64 `json:"loop_cpu_s"` // until it had settled
+	BusiestMinute
 
 	// CheckpointMatches is the server's last word on the checkpoint from before it started. It is null if it found none.
 	CheckpointMatches *bool `json:"checkpoint_matches"`
@@ -65,6 +67,7 @@ type Point struct {
 	Unsafe           int     `json:"unsafe"` // of their outboxes
 	AirBytes         int64   `json:"air_bytes"`
 	CPUS             float64 `json:"cpu_s"`
+	LoopCPUS         float64 `json:"loop_cpu_s"`
 }
 
 // plot adds a point, at gaps that grow with the time so that a long rebuild has few.
@@ -75,7 +78,7 @@ func (g *Gauge) plot(r Reading, lacking, unsafe int) {
 	}
 	g.series = append(g.series, Point{
 		S: round(s), State: r.State, Lacking: lacking, LackingEssential: g.awake.yield.Bodies.Minus(r.Essential).Len(), Unsafe: unsafe,
-		AirBytes: r.Air.Bytes() - g.start.Air.Bytes(), CPUS: r.Usage.CPUSeconds,
+		AirBytes: r.Air.Bytes() - g.start.Air.Bytes(), CPUS: r.Usage.CPUSeconds, LoopCPUS: round(r.Usage.LoopSeconds),
 	})
 }
 
@@ -113,6 +116,7 @@ func (g *Gauge) Result(end float64) Result {
 		BacklogSafeS: g.since(safe), TermOpenS: g.since(g.opened),
 		AirBytes: until.Air.Bytes() - g.start.Air.Bytes(), WriteP99Ms: waits.P99Ms(), WriteSamples: len(waits),
 		FetchedBytes: until.Fetched, ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
+		LoopCPUS: round(settled.Usage.LoopSeconds), BusiestMinute: g.loop.busiest,
 	}
 }
 

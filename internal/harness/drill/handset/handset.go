@@ -91,6 +91,9 @@ func (h *Handset) Dir() string { return h.cfg.Dir }
 func (h *Handset) Boot(invitation *wire.Invitation) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if err := h.ownNewestSegment(); err != nil {
+		return err
+	}
 	st, err := folder.OpenPhone(h.cfg.Dir, diskstore.Options{Budget: h.cfg.Engine.Budget, NoSync: !h.cfg.Durable, Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable})
 	if err != nil {
 		return err

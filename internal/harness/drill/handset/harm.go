@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 )
 
 const diskPage = 4096
@@ -26,7 +25,7 @@ func (h *Handset) CopyTo(dir string) (err error) {
 // Corrupt damages the folder of a phone that is off. The amount is how many bits are flipped, how many bytes are cut
 // from the newest file, or how many 4 KiB pages are zeroed. Below 1, it is a share of those.
 func (h *Handset) Corrupt(mode string, amount float64, random *rand.Rand) error {
-	paths, err := filepath.Glob(filepath.Join(h.cfg.Dir, "*", "*.v[0-9]*"))
+	paths, err := h.segments()
 	if err != nil || len(paths) == 0 {
 		return err
 	}
@@ -41,7 +40,7 @@ func (h *Handset) Corrupt(mode string, amount float64, random *rand.Rand) error 
 	}
 	damage(files, total, mode, amount, random)
 	for i, path := range paths {
-		err = errors.Join(err, os.WriteFile(path, files[i], 0o600))
+		err = errors.Join(err, replaceFile(path, files[i]))
 	}
 	return err
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lifeboat/internal/harness/drill/drilltime"
+	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/scenario"
 )
@@ -55,20 +56,34 @@ func (s *Site) ServerDir(name string) string { return filepath.Join(s.Dir, "serv
 // PhoneDir is the path of a phone's folder.
 func (s *Site) PhoneDir(n int) string { return filepath.Join(s.Dir, "phones", strconv.Itoa(n)) }
 
-// Reuse is Prepare by way of a folder of kept sites. It copies the one that this build made with this past, and makes
-// that first if need be. With anyBuild, the newest that another build made will do.
-func Reuse(ctx context.Context, sites, dir string, plan Plan, anyBuild bool) (*Site, error) {
+// A Kept is the place of one prepared site in a folder of them. The site may be yet to be made.
+type Kept struct {
+	Dir      string
+	borrowed bool
+}
+
+// Find is the place of the site that this build makes with some past. With anyBuild, the newest that another build
+// made will do.
+func Find(sites string, plan Plan, anyBuild bool) (Kept, error) {
 	build, err := thisBuild()
 	if err != nil {
-		return nil, fmt.Errorf("naming this build: %w", err)
+		return Kept{}, fmt.Errorf("naming this build: %w", err)
 	}
-	kept := filepath.Join(sites, plan.key()+"-"+build)
-	borrowed := false
-	if _, err := os.Stat(kept); err != nil {
+	own := filepath.Join(sites, plan.key()+"-"+build)
+	if _, err := os.Stat(own); err != nil {
 		if other := newest(sites, plan.key()); anyBuild && other != "" {
-			kept = other
-			borrowed = true
-		} else if err := keep(ctx, kept, plan); err != nil {
+			return Kept{Dir: other, borrowed: true}, nil
+		}
+	}
+	return Kept{Dir: own}, nil
+}
+
+// Reuse is Prepare by way of a kept site, which it makes first if need be. The two must be on one file system, since
+// they share most of the phones' files.
+func (k Kept) Reuse(ctx context.Context, dir string, plan Plan) (*Site, error) {
+	kept := k.Dir
+	if _, err := os.Stat(kept); err != nil {
+		if err := keep(ctx, kept, plan); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +94,7 @@ func Reuse(ctx context.Context, sites, dir string, plan Plan, anyBuild bool) (*S
 	}
 	from := *site
 	site.Dir = dir
-	site.Borrowed = borrowed
+	site.Borrowed = k.borrowed
 	return site, copySite(ctx, &from, site, plan)
 }
 
@@ -192,7 +207,7 @@ func copySite(ctx context.Context, from, to *Site, plan Plan) error {
 	s := plan.Scenario
 	for n := range s.Phones.Count {
 		if s.StayOf(n, plan.Until).Has(plan.Until) {
-			copyDir(from.PhoneDir(n), to.PhoneDir(n))
+			group.Go(func() error { return handset.Share(to.PhoneDir(n), from.PhoneDir(n)) })
 		}
 	}
 	kit, err := os.ReadFile(from.Kit())

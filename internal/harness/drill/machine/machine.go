@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/harness/drill/rig"
@@ -48,6 +49,7 @@ type Machine struct {
 	orders  io.Writer
 	lines   chan string
 	exited  chan struct{}
+	loop    atomic.Int64 // the CPU time of its loop, as last reported
 
 	mu       sync.Mutex // held while settings change
 	settings rig.Settings
@@ -116,6 +118,10 @@ func (m *Machine) spawn(cfg Config) error {
 func (m *Machine) watch(cmd *exec.Cmd, out io.Reader) {
 	defer close(m.exited)
 	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if report, ok := strings.CutPrefix(lines.Text(), rig.LoopReport); ok {
+			used, _ := time.ParseDuration(report) // the rig wrote it
+			m.loop.Store(int64(used))
+		}
 		if answer, ok := strings.CutPrefix(lines.Text(), rig.Answer); ok {
 			select {
 			case m.lines <- answer:
@@ -174,6 +180,7 @@ func (m *Machine) Crashed() error {
 
 // Usage is what the operating system has counted for a process. It is zero where that cannot be read.
 type Usage struct {
-	CPUSeconds float64
-	PeakMiB    float64
+	CPUSeconds  float64
+	LoopSeconds float64 // the part of CPUSeconds that the server's one deciding loop took
+	PeakMiB     float64
 }

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -45,5 +46,5 @@ func (m *Machine) Usage() Usage {
 	}
 	stat, _ := proc.Stat() // zero if it has just ended
 	status, _ := proc.NewStatus()
-	return Usage{CPUSeconds: stat.CPUTime(), PeakMiB: float64(status.VmHWM) / (1 << 20)}
+	return Usage{CPUSeconds: stat.CPUTime(), LoopSeconds: time.Duration(m.loop.Load()).Seconds(), PeakMiB: float64(status.VmHWM) / (1 << 20)}
 }

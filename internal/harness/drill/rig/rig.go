@@ -78,6 +78,7 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	cfg.Server.NoCustody = s.NoCustody
 	cfg.Server.PageSize = s.PageSize
 	cfg.Opened = func(leader *server.Server) { leader.SetHasty(s.Hasty) }
+	cfg.Turn = (&loopMeter{out: out}).turn
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
 		now := system()
