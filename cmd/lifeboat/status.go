@@ -135,8 +135,11 @@ func printRoom(t table, x *server.Exposure) {
 		t.row("room on phones\t%d%% used: %.1f MB of history, of the %.1f that they can keep safe",
 			100*room.History/room.Capacity, float64(room.History)/1e6, float64(room.Capacity)/1e6)
 	}
-	if x.RoomUntil != "" {
-		t.row("\tAt today's rate it will run short on %s.", x.RoomUntil)
+	if forecast := room.Forecast; forecast != nil {
+		t.row("\tDays of room left at today's rate: %d. It will run short on %s.", forecast.DaysLeft, x.RoomUntil)
+		if forecast.Advice != "" {
+			t.row("\t%s", forecast.Advice)
+		}
 	}
 	if large := x.Large; large != (server.LargeRoom{}) {
 		t.row("room for photos\t%.1f MB kept, and room for %.1f more; %.1f came in the last day",

@@ -111,7 +111,7 @@
  * @property {string} [room_until]
  * @property {{kept_bytes: number, left_bytes: number, bytes_per_day: number, waiting: number, add_bytes: number}} [large_bodies]
  * @property {{up_to: string, entries: number, min_copies: number}[]} ages
- * @property {{history_bytes: number, capacity_bytes: number, warning?: string}} [room]
+ * @property {{history_bytes: number, capacity_bytes: number, warning?: string, forecast?: {days_left: number, advice?: string}}} [room]
  */
 
 /**

@@ -36,3 +36,16 @@ func TestThePageThatIsBeingFilledCountsTowardsFull(t *testing.T) {
 		t.Errorf("writes have stopped becoming safe, with no warning: %+v", room)
 	}
 }
+
+func TestTheDaysOfRoomFollowTheLastDaysPages(t *testing.T) {
+	s := sharingSite(t, 6, 1<<20)
+	for range 5 {
+		s.pass(7 * time.Hour)
+		s.writePages(1)
+	}
+	room := s.server.Exposure().Room
+	perDay := room.History * 4 / 5
+	if f := room.Forecast; f == nil || f.DaysLeft != int((room.Capacity-room.History)/perDay) || f.AddPhones == 0 {
+		t.Errorf("at %d bytes a day, %+v has the forecast %+v", perDay, room, f)
+	}
+}

@@ -85,12 +85,15 @@ function promise(exposure) {
  * @param {NonNullable<Exposure["room"]>} room
  * @param {string} [until] A date, such as 2027-03-01.
  */
-function room({ history_bytes, capacity_bytes, warning }, until) {
+function room({ history_bytes, capacity_bytes, warning, forecast }, until) {
   const percent = Math.floor((100 * history_bytes) / capacity_bytes);
   return card(
     "Room on phones",
     h("p", {}, say(warning ? "warn" : "good", `${percent}% used`), " of what they can keep safe."),
-    until ? h("p", {}, `At today's rate it will run short on ${day(until)}.`) : null,
+    forecast && until
+      ? h("p", {}, `${count(forecast.days_left, "day")} of room left at today's rate. It will run short on ${day(until)}.`)
+      : null,
+    forecast?.advice ? h("p", {}, forecast.advice) : null,
     warning ? h("p", { class: "problem" }, warning) : null,
   );
 }
