@@ -76,7 +76,7 @@ func (h *Client) Keeps() bool {
 // Space is what the server knows of a phone's room for more copies, in bytes. Without it a full site would send every
 // phone, over and over, copies that none can keep.
 type Space struct {
-	Room   int64 // all that it offers, as of its last sync
+	Room   int64 // all that it offers, as of its first report or its last sync
 	Free   int64 // as the phone last said, less what has been sent since
 	Owed   int64 // how much of that is for shares that it has still to be sent
 	Full   bool  // it has declined a copy, and has gained no room since

@@ -118,7 +118,7 @@ type Keeper struct {
 	Duty   event.Spans    // what it has been told to keep
 	Whole  event.Spans    // what it holds as plain copies
 	Shares share.Holdings // less what it has been told to drop
-	Room   *int64         // for runs and shares: nil until it has synced, and zero if it takes no shares
+	Room   *int64         // for runs and shares: nil until it has reported, and zero if it takes no shares
 	// Proved is set if those are known to be shares of this server's own seals.
 	Proved bool
 	// Present is set if it has been heard in this shift.

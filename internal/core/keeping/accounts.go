@@ -71,7 +71,7 @@ type account struct {
 	trims       []share.Trim   // symbols that it has been released from, which its reports may still list
 	large       largeHeld
 
-	// As of its last sync.
+	// As it last said.
 	shareBytes int64
 	keepsAll   bool
 
@@ -86,12 +86,16 @@ func NewAccounts(clock *sitetime.Clock, h *history.History, table *clients.Table
 	return &Accounts{clock: clock, history: h, clients: table, compactor: compactor, listener: listener, essentialBytes: map[uint64]int{}}
 }
 
-// NoteAppetite takes what a client says of its room when it asks to sync.
-func (a *Accounts) NoteAppetite(h *clients.Client, appetite *wire.Appetite) {
-	newcomer := h.Space.Room == 0 && appetite.ShareBytes == 0
-	if newcomer && h.Keeps() && len(a.thick) > 0 {
-		h.Space.Owed = appetite.Room // its room is not for new writes before its plan has said what is left
+// NoteFirstSync is called when a client first asks this server to sync. If it has no shares yet, its room is not for new
+// writes until its plan has said what is left.
+func (a *Accounts) NoteFirstSync(h *clients.Client) {
+	if a.ShareBytes(h) == 0 && h.Keeps() && len(a.thick) > 0 {
+		h.Space.Owed = h.Space.Room
 	}
+}
+
+// NoteAppetite takes what a client's report says of its room.
+func (a *Accounts) NoteAppetite(h *clients.Client, appetite *wire.Appetite) {
 	h.Space.Room = appetite.Room
 	phone := a.phones.Of(h)
 	phone.keepsAll = appetite.KeepAll
@@ -104,7 +108,7 @@ func (a *Accounts) PlansEnded(h *clients.Client) { a.phones.Of(h).trims = nil }
 // Forget drops the account of a mirror that has left.
 func (a *Accounts) Forget(h *clients.Client) { a.phones.Reset(h) }
 
-// ShareBytes is how much of a phone's room its shares took at its last sync.
+// ShareBytes is how much of a phone's room its shares took when it last said.
 func (a *Accounts) ShareBytes(h *clients.Client) int64 { return a.phones.Of(h).shareBytes }
 
 // ReadsLarge reports whether a client is sent large bodies that it has no duty to keep.

@@ -46,19 +46,20 @@ type link struct {
 	heldSent   string // on a mirror, the key of the last held event that has been sent
 	transfers
 
-	ack         *wire.Ack // of the runs that have come since the last
-	ackDue      bool      // the ack must go now, and not wait to share a turn with another message
-	reportDue   bool
-	reported    []byte             // the encoded inventory of the last report; nil if the next must have one
-	remnants    []runstore.Remnant // as they were last listed
-	fromPeers   roster.Vector      // the records that other phones have brought, and that the server may lack
-	peersTerm   event.Term         // the highest term when they last brought any
-	carriedTold int                // the version of the carried writes that the server was last told of, or zero
-	listening   wire.Listening     // as it was last sent
-	timingBegan time.Duration      // when the first of a pair of wire.Timing came
-	syncing     bool
-	asking      asking
-	echo        echo
+	ack          *wire.Ack // of the runs that have come since the last
+	ackDue       bool      // the ack must go now, and not wait to share a turn with another message
+	toldAppetite bool      // a report has said how much room the phone has
+	reportDue    bool
+	reported     []byte             // the encoded inventory of the last report; nil if the next must have one
+	remnants     []runstore.Remnant // as they were last listed
+	fromPeers    roster.Vector      // the records that other phones have brought, and that the server may lack
+	peersTerm    event.Term         // the highest term when they last brought any
+	carriedTold  int                // the version of the carried writes that the server was last told of, or zero
+	listening    wire.Listening     // as it was last sent
+	timingBegan  time.Duration      // when the first of a pair of wire.Timing came
+	syncing      bool
+	asking       asking
+	echo         echo
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.

@@ -71,11 +71,15 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 		m.Inventory = held
 		l.reported = encoded
 	}
-	if sync {
-		m.Sync = &wire.Appetite{
+	if sync || !l.toldAppetite {
+		l.toldAppetite = true
+		m.Appetite = &wire.Appetite{
 			Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second), ShareBytes: p.shares.Bytes(),
 			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll, CountRoom: p.directory.RoomForCounts(p.directoryRoom()),
 		}
+	}
+	m.Sync = sync
+	if sync {
 		p.sharesMoved = false
 		p.foreign.news = false
 	}

@@ -123,10 +123,7 @@ func (m *Recopier) Send(copies custody.Layers, mending Mending) {
 		return (h.Space.Room - mending.ShareBytes(h)) / ReserveShare
 	})
 	spare := func(h *clients.Client) int64 {
-		switch {
-		case h.Space.Room == 0: // it has not synced, so it is not known how much its shares will take
-			return h.Space.Free
-		case mending.Expecting:
+		if mending.Expecting {
 			return h.Space.Room / ReserveShare
 		}
 		return 0

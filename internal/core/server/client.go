@@ -50,7 +50,10 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if m.Inventory == nil && !c.Reported {
 		return errors.New("a first report with no inventory")
 	}
-	if m.Sync != nil || !c.Reported { // the phone has carried out every plan, or will never get it
+	if m.Appetite == nil && m.Sync {
+		return errors.New("a request to sync that does not say how much room there is")
+	}
+	if m.Sync || !c.Reported { // the phone has carried out every plan, or will never get it
 		c.Released = nil
 		s.upkeep.accounts.PlansEnded(h)
 	}
@@ -61,6 +64,9 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	h.Remnants = c.Remnants
 	h.Space.NoteFree(m.Free, false)
+	if m.Appetite != nil {
+		s.upkeep.accounts.NoteAppetite(h, m.Appetite)
+	}
 	h.Unreadable = m.Unreadable
 	if m.Synced {
 		s.upkeep.syncer.Ended(c)
@@ -86,8 +92,8 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if h.Mirror != nil && s.rebuild.review.WantsOf(c) {
 		s.writes.outboxes.Want(c, true)
 	}
-	if m.Sync != nil {
-		s.upkeep.syncer.Ask(c, m.Sync)
+	if m.Sync {
+		s.upkeep.syncer.Ask(c, m.Appetite)
 	}
 	return nil
 }

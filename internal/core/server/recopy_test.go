@@ -133,3 +133,23 @@ func TestAPageKeptInPiecesHasItsCopies(t *testing.T) {
 		t.Fatalf("got %+v", x.Ages)
 	}
 }
+
+// The phones that are left synced just before the outage, and their next sync is far off.
+func TestCopiesAreMadeAgainAfterARebuildWithNoSync(t *testing.T) {
+	s := sharingSite(t, 6, 4<<20)
+	s.unplug(s.phones[5]) // so that the shares which outlive the outage decode, and are too few
+	s.writePages(8)
+	s.replace()
+	s.connect(s.phones[2:5]...)
+	s.run(5 * time.Second)
+	s.retire(0)
+	s.retire(1)
+	s.retire(5)
+	s.run(15 * time.Second)
+	if thin := s.server.Thin(); thin != (server.Thin{}) {
+		t.Errorf("with three nearly empty phones connected, got %+v", thin)
+	}
+	if room := s.server.Exposure().Room; room.Capacity == 0 {
+		t.Error("the server does not know how much room the phones have")
+	}
+}

@@ -81,6 +81,7 @@ type Syncer struct {
 type phone struct {
 	synced Record // the last whose end it has reported
 	// noRoomFor is what it was sent of the page that is being filled, and did not keep. Only a refill sends that again.
+	room                     int64 // that it offered when it last asked to sync; zero until then
 	noRoomFor                event.Spans
 	tailRefills, pageRefills backoff
 	timed                    timedSync
@@ -109,13 +110,17 @@ func (s *Syncer) Forget(h *clients.Client) { s.phones.Reset(h) }
 // Ask takes a client's request to sync.
 func (s *Syncer) Ask(c *clients.Session, appetite *wire.Appetite) {
 	h := c.Client
-	if appetite.Room > h.Space.Room+h.Space.Room/4 {
+	lastRoom := s.phones.Of(h).room
+	s.phones.Of(h).room = appetite.Room
+	if lastRoom == 0 {
+		s.Accounts.NoteFirstSync(h)
+	}
+	if appetite.Room > lastRoom+lastRoom/4 {
 		s.phones.Of(h).noRoomFor = nil
 		s.RefillSoon(h)
 	}
 	s.refillTail(c, appetite)
 	s.sessions.Of(c).appetite = appetite
-	s.Accounts.NoteAppetite(h, appetite)
 	if h.Wired {
 		s.mirrorsWaiting.Add(c)
 	} else {

@@ -127,7 +127,10 @@ type Report struct {
 	Resent bool
 	// Stamped is the positions of the client's own writes that are not yet safe.
 	Stamped event.Spans
-	Sync    *Appetite // set when the client wants a copy of what is new
+	// Appetite goes with each request to sync, and with the first report on a connection, so that a new server can use a
+	// phone's room without waiting for its next sync.
+	Appetite *Appetite
+	Sync     bool // set when the client wants a copy of what is new
 	// Free is how many more bytes of runs the client would undertake to keep.
 	Free int64
 	// Synced is set if every sync that the client asked for before this report has reached its end.

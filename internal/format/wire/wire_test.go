@@ -81,7 +81,7 @@ func FuzzDecode(f *testing.F) {
 	spans := event.Spans{{Term: event.NewTerm(1, 8), From: 2, To: 5}}
 	for _, m := range []wire.Message{
 		&wire.Hello{Version: wire.Version}, &wire.Proof{Boots: []uint64{1}, Roster: spans, Join: &wire.Join{}},
-		&wire.Report{Inventory: &wire.Inventory{Duty: spans}, Sync: &wire.Appetite{}}, &wire.Runs{Runs: []run.Run{{}}, Receipt: spans},
+		&wire.Report{Inventory: &wire.Inventory{Duty: spans}, Sync: true}, &wire.Runs{Runs: []run.Run{{}}, Receipt: spans},
 		&wire.Ask{Spans: spans}, &wire.Chunk{Data: wire.Encode(&wire.Ping{})}, wire.NewSubmit([]event.Event{dose()}, codec.Best), chart,
 	} {
 		f.Add(wire.Encode(m))

@@ -102,7 +102,7 @@ func (c *client) noteDuty(m *wire.Report) {
 	if m.Inventory != nil {
 		c.disk.truth.Released(m.Inventory.Duty, nil)
 	}
-	if m.Sync != nil {
+	if m.Sync {
 		c.syncAsked = c.world.now
 	}
 }
