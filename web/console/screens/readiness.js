@@ -91,7 +91,11 @@ function room({ history_bytes, capacity_bytes, warning, forecast }, until) {
     "Room on phones",
     h("p", {}, say(warning ? "warn" : "good", `${percent}% used`), " of what they can keep safe."),
     forecast && until
-      ? h("p", {}, `${count(forecast.days_left, "day")} of room left at today's rate. It will run short on ${day(until)}.`)
+      ? h(
+          "p",
+          {},
+          `${count(forecast.days_left, "day")} of room left at today's rate. It will run short on ${day(until)}.`,
+        )
       : null,
     forecast?.advice ? h("p", {}, forecast.advice) : null,
     warning ? h("p", { class: "problem" }, warning) : null,

@@ -29,7 +29,8 @@ type Mission struct {
 	Posts    int
 	Wards    int
 	PageSize int
-	// Stamped, if it is set, is shown each write with its entry, in order.
+	// Stamped, if it is set, is shown each write with its entry, in order. The write has the number of its author in place
+	// of the post. Authors are numbered from Posts up, so that those who come after the mission can have the numbers of their posts.
 	Stamped func(workload.Event, *event.Entry)
 }
 

@@ -3,13 +3,13 @@ package grow
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -44,6 +44,7 @@ type stamper struct {
 
 // An author is the phone of one member of staff.
 type author struct {
+	number                   int
 	last                     event.ID
 	seen                     event.Seen
 	synced, bootEnds, leaves int64
@@ -70,6 +71,7 @@ func (s *stamper) stampAll(ctx context.Context, finished func(page []event.Entry
 		}
 		page = append(page, e)
 		if s.Stamped != nil {
+			w.Phone = s.staff[w.Phone].number
 			s.Stamped(w, &page[len(page)-1])
 		}
 	}
@@ -134,8 +136,9 @@ func (s *stamper) authorAt(post int, now int64) *author {
 		a.leaves = now + s.upTo(tour) // so that the first staff do not all leave on one day
 	}
 	s.staff[post] = a
+	a.number = s.Posts + s.enrolled
 	s.enrolled++
-	enrolment := &roster.Enrolment{Key: secret.Key(), Name: fmt.Sprintf("former-%d", s.enrolled), Ward: workload.WardName(post % s.Wards)}
+	enrolment := &roster.Enrolment{Key: secret.Key(), Name: scenario.PhoneName(a.number), Ward: workload.WardName(post % s.Wards)}
 	s.record(roster.Change{Enrol: enrolment, Joined: now})
 	return a
 }

@@ -58,7 +58,10 @@ type past struct {
 func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: drilltime.Epoch(time.Now().Unix() * 1000)}
 	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: drilltime.New(site.Epoch, plan.From-1)}
-	if err := p.found(); err != nil {
+	if err := p.found(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.openServer(); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -78,17 +81,22 @@ func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 	return site, errors.Join(err, <-served)
 }
 
-// found makes the kit and the first server.
-func (p *past) found() error {
-	s := p.Scenario
+// found makes the kit and the first server's folder.
+func (p *past) found(ctx context.Context) error {
+	if p.Scenario.PlayedHours > 0 {
+		return p.growStart(ctx)
+	}
 	dir := p.site.ServerDir(scenario.FirstServer)
 	k, err := kit.New("Drill", nil, time.UnixMilli(p.clock.Now().Wall), rand.Reader)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(folder.Init(dir, k), k.Save(p.site.Kit())); err != nil {
-		return err
-	}
+	return errors.Join(folder.Init(dir, k), k.Save(p.site.Kit()))
+}
+
+func (p *past) openServer() (err error) {
+	s := p.Scenario
+	dir := p.site.ServerDir(scenario.FirstServer)
 	p.server, err = serverhost.Open(serverhost.Config{
 		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
 		Opened: func(s *server.Server) { s.SetHasty(p.hasty()) },
@@ -103,6 +111,9 @@ func (p *past) found() error {
 // enrol joins the site's first phones one by one, so that there are some to hold the roster, and the rest together.
 func (p *past) enrol(ctx context.Context) error {
 	const first = 4
+	if err := p.awaitServer(ctx); err != nil {
+		return err
+	}
 	p.phones = make([]*handset.Handset, p.Scenario.Phones.Count)
 	var founders []int
 	for n := range p.phones {

@@ -131,7 +131,7 @@ func (p Plan) key() string {
 		}
 	}
 	past := []any{
-		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones.Count, s.Phones.Wards,
+		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.PlayedHours, s.WritesPerS, s.Phones.Count, s.Phones.Wards,
 		s.Phones.Powered, s.Retention, s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize, s.Photos,
 	}
 	for _, step := range p.Steps {

@@ -79,6 +79,7 @@ func (r *Record) Wrote(line, phone int, id event.ID, w event.Write) {
 		}
 		r.Named = append(r.Named, r.Entities[e])
 	}
+	r.expect(phone)
 	boot := id.OfBoot()
 	numbers := r.Boots[boot]
 	for len(numbers) <= int(id.Counter) {
@@ -223,4 +224,11 @@ func Digest(entities []event.Entity, kind string, body []byte) uint64 {
 	}
 	sum := sha256.Sum256(append(append(append(b, kind...), 0), body...))
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// expect makes room for a phone. The staff of a grown history come on top of the scenario's phones.
+func (f *facts) expect(n int) {
+	for len(f.Phones) <= n {
+		f.Phones = append(f.Phones, phone{})
+	}
 }

@@ -63,6 +63,7 @@ func (s *Scenario) checkNumbers(c *checker) {
 		c.between("outage_real_s", s.OutageRealS, leastOutageRealS, maxSeconds)
 	}
 	c.between("events", float64(s.Events), 0, 1e9)
+	c.between("played_hours", s.PlayedHours, 0, s.HistoryHours)
 	c.between("history_hours", s.HistoryHours, 0, maxSeconds/3600)
 	c.between("writes_per_s", s.WritesPerS, 0, 1e6)
 	c.between("photos.per_day", s.Photos.PerDay, 0, 1e6)

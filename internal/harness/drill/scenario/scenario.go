@@ -18,6 +18,7 @@ type Scenario struct {
 
 	Events       int             `json:"events"`
 	HistoryHours float64         `json:"history_hours"`
+	PlayedHours  float64         `json:"played_hours,omitempty"` // if set, the history before these last hours is grown
 	WritesPerS   float64         `json:"writes_per_s"`
 	Photos       workload.Photos `json:"photos,omitzero"`
 
