@@ -14,9 +14,9 @@ Mending it means reading the unit before a patient's records are struck. And eit
 Letting only the unit's corrections count makes the charts agree, but brings back onto patients' charts transfusions that staff have struck.
 Reading each recipient's chart for every unit would make the list of blood read most of the history. That cost was estimated, not measured.
 
-**Fix.** A patient's fold already reads its units, for hazards. It now strikes a transfusion that is struck on all of them, and so do the exports.
+**Fix.** A patient's fold already reads its units, for hazards. It now strikes a transfusion that is struck on all of them, and so do the exports and `/api/v1/records`.
 A correction on the patient alone leaves the unit used, which is the safe side. The patient then has an alert that no acknowledgement removes from the chart, until the unit is corrected too.
 
-**The limit.** In that second case the charts still disagree, though no longer in silence. `/api/v1/records` reads no unit for a patient's record, so a search by carer still lists a transfusion that is struck on the unit alone.
+**The limit.** In that second case the charts still disagree, though no longer in silence.
 
-**Tests.** `TestATransfusionThatIsCorrectedOnItsUnitIsStruckOnItsPatient`, `TestATransfusionThatIsCorrectedOnItsPatientAloneIsRaisedUntilItsUnitAgrees`.
+**Tests.** `TestATransfusionThatIsCorrectedOnItsUnitIsStruckOnItsPatient`, `TestATransfusionThatIsCorrectedOnItsPatientAloneIsRaisedUntilItsUnitAgrees`, `TestASearchLeavesOutATransfusionThatIsCorrectedOnItsUnitAlone`.

@@ -145,3 +145,13 @@ func TestAServerThatIsNeverInTimeShowsItsProgressAndThenAnswers(t *testing.T) {
 	s.expect(request{path: prefix + "/report"}, http.StatusServiceUnavailable, fields{"detail.progress": `"read":0`})
 	s.await(prefix+"/report", fields{"rows.0.patients.0.key": "P-1"})
 }
+
+func TestASearchLeavesOutATransfusionThatIsCorrectedOnItsUnitAlone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.write(0, `{"type":"patient","key":"P-1","also":[{"type":"blood_unit","key":"U-1"}],"kind":"transfusion","body":{"by":"Nurse Li"}}`)
+	search := request{path: prefix + "/records?carer=Li"}
+	id := gjson.Get(s.expect(search, http.StatusOK, fields{"records.0.unit": "U-1"}).Body.String(), "records.0.id").Str
+	s.write(0, fmt.Sprintf(`{"type":"blood_unit","key":"U-1","kind":"correction","body":{"target":%q}}`, id))
+	s.expect(search, http.StatusOK, fields{"records.#": "0"})
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/ledger"
@@ -134,6 +135,7 @@ func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) 
 		}
 		var found []Found
 		for _, c := range charts {
+			err = cmp.Or(err, strikeOnUnits(site, c))
 			for _, r := range f.matches(site, c.Timeline) {
 				if writtenOn(r, inPart) {
 					found = append(found, foundOf(site, r, c))
@@ -148,6 +150,13 @@ func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) 
 		}
 		return cmp.Or(err, ctx.Err())
 	})
+}
+
+// strikeOnUnits strikes those of a patient's transfusions that were corrected on their units alone, as the chart does.
+func strikeOnUnits(site clinic.Site, c clinic.Case) error {
+	transfusions := record.History(c.Timeline).Of(record.KindTransfusion)
+	_, err := blood.Review(record.Site(site).NewInbox(event.Entity{}, nil), record.Knowledge{}, transfusions, nil)
+	return err
 }
 
 // writtenOn gives the mark of the first of a family's chains that a record is on.
