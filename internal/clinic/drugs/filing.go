@@ -105,8 +105,9 @@ func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*ord
 			candidates = append(candidates, o)
 		}
 	}
-	// Between orders that say the same, it does not matter which has the dose.
-	if best == nearFit || slices.ContainsFunc(candidates[1:], func(o *order) bool { return !o.sameRegimen(&candidates[0].Prescription) }) {
+	// A dose that was given delays all orders that say the same, so it does not matter which of them has it.
+	matters := func(o *order) bool { return !d.Given || !o.sameRegimen(&candidates[0].Prescription) }
+	if best == nearFit || slices.ContainsFunc(candidates[1:], matters) {
 		return record.Tail(candidates, record.LeastReach)
 	}
 	d.order, d.Order = candidates[0], candidates[0].ID

@@ -84,9 +84,15 @@ func (s Site) WrongClocks(entity event.Entity, h History) (wrong map[event.ID]bo
 	return wrong
 }
 
-// DatedAhead reports whether the record's time of care is well after both its writing and its stamp.
-func (r *Record) DatedAhead() bool {
-	return r.At() > max(r.Written(), r.Entry.Stamped*1000)+OnTime.Milliseconds()
+// DatedAhead reports whether the record's time of care is well after its writing.
+func (r *Record) DatedAhead() bool { return r.At() > r.writtenBy()+OnTime.Milliseconds() }
+
+// writtenBy is the latest time at which the record is known to have been written.
+func (r *Record) writtenBy() int64 {
+	if r.mayBeSlow() {
+		return max(r.Written(), r.Entry.Stamped*1000)
+	}
+	return r.Time
 }
 
 const (
@@ -103,19 +109,46 @@ const (
 // SlowToArrive reports whether the record took so long to reach a server that others may have acted without it.
 func (r *Record) SlowToArrive() bool { return r.Entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
 
-// uncheckedTime reports whether only its author's clock dates a record, and no server agreed with that clock at the time.
-func (r *Record) uncheckedTime() bool {
-	if r.Position.Seq == 0 || !r.SlowToArrive() && r.Time-r.Entry.Stamped*1000 <= lateAfter.Milliseconds() {
-		return false
-	}
+// mayBeSlow reports whether there is evidence against the author's clock: its phone saw it go back, or its stamp shows it wrong.
+func (r *Record) mayBeSlow() bool {
+	return r.Entry.Fields.WrittenWhile(event.ClockSetBack) || r.clockWasWrong()
+}
+
+func (r *Record) clockWasWrong() bool { return r.WrongClock || r.farFromStamp() }
+
+// farFromStamp reports whether the record is dated after its stamp, or longer before it than any outage lasts.
+func (r *Record) farFromStamp() bool {
+	const longestOutage = 30 * 24 * time.Hour
+	lead := r.Time - r.Entry.Stamped*1000
+	return r.Position.Seq != 0 && (lead > lateAfter.Milliseconds() || -lead > longestOutage.Milliseconds())
+}
+
+// Untimed reports whether the body gives no time of care, so that only its author's clock dates the record.
+func (r *Record) Untimed() bool {
 	_, stated := r.StatedTime()
 	return !stated
 }
 
-// MayBeLater reports whether a clock that went wrong in an outage could hide that a record's care came after another's.
-// It cannot if the other's time can be trusted, and a server had the record by then.
-func (r *Record) MayBeLater(other *Record) bool {
-	return other.uncheckedTime() || r.uncheckedTime() && r.Entry.Stamped*1000 > other.CareTime()
+// Misdated reports whether only a plainly wrong clock dates the record.
+func (r *Record) Misdated() bool { return r.clockWasWrong() && r.Untimed() }
+
+// UncheckedTime reports whether only a clock that may have been wrong dates the record. If its phone raised no doubt
+// and its clock has been shown wrong, its stamp dates it instead.
+func (r *Record) UncheckedTime() bool {
+	return (r.Entry.Fields.WrittenWhile(event.ClockUnchecked) || r.farFromStamp() && !r.WrongClock) && r.Untimed()
+}
+
+// MayBeLater reports whether a wrong clock could hide that a record's care came after another's.
+// It cannot if the other was written at the time by someone who had seen the record, or if a server had the record by then.
+func (k Knowledge) MayBeLater(r, other *Record) bool {
+	unbounded := r.UncheckedTime() && (r.Position.Seq == 0 || r.Entry.Stamped*1000 > other.CareTime())
+	switch {
+	case !unbounded && !other.UncheckedTime():
+		return false
+	case k.WroteAfter(other, r):
+		return other.DoneEarlier() && r.mayBeSlow()
+	}
+	return true
 }
 
 // OnTime is how early a dose may be without a warning, or a quarter of its interval if that is less.

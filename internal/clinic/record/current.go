@@ -60,22 +60,13 @@ func (k Knowledge) Outdates(later, earlier *Record) bool {
 	switch {
 	case apart <= 0 || !later.DoneEarlier() && !earlier.DoneEarlier():
 		return false
-	case earlier.mayFollow(later):
+	case k.MayBeLater(earlier, later):
 		return false
 	case k.Saw(later, earlier) || k.Saw(earlier, later):
 		return true
 	}
 	// The two were written unknown to each other. One that was written at the time stays until somebody has seen it.
-	return earlier.DoneEarlier() && apart > CloseCare.Milliseconds() && !later.uncheckedTime()
-}
-
-// mayFollow reports whether a record might be later than one that is marked as done earlier, though its date says
-// otherwise. One that took over a day to arrive may instead come from a phone whose clock is slow.
-func (r *Record) mayFollow(backdated *Record) bool {
-	const day = 24 * time.Hour
-	stamped := r.Entry.Stamped * 1000
-	return !r.DoneEarlier() && stamped-r.CareTime() > day.Milliseconds() &&
-		stamped > backdated.CareTime() && !backdated.SlowToArrive()
+	return earlier.DoneEarlier() && apart > CloseCare.Milliseconds()
 }
 
 // InCareOrder gives records in the order in which the care was given. One that comes before all that are within reach
@@ -165,7 +156,7 @@ func (r *Record) DoneEarlier() bool {
 		return false
 	}
 	margin := AtTheTime.Milliseconds()
-	slowClock := at >= r.Time+margin && at <= r.Entry.Stamped*1000-margin
+	slowClock := at >= r.Time+margin && at <= r.writtenBy()-margin
 	return at <= r.Time-margin || slowClock
 }
 

@@ -152,7 +152,7 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	named := c.names.named(discharge)
 	namesOne := slices.Contains(record.Head(arrivals, record.LeastReach), named)
 	mayBeLater := func(arrival *record.Record) bool {
-		if arrival != arrivals[0] && c.names.filed[arrival] == nil && (c.inNoOrder(arrival, discharge) || c.mayBeUnseenAfter(arrival, discharge)) {
+		if arrival != arrivals[0] && c.names.filed[arrival] == nil && c.mayBeUnseenAfter(arrival, discharge) {
 			return true
 		}
 		if arrival == named || !c.names.isNew(arrival) {
@@ -201,7 +201,7 @@ func (c *Chart) surelyReturn(arrivals record.History, discharge *record.Record) 
 		case arrival != arrivals[0] && typed:
 		case !aware && arrival.Band() == discharge.Band(), c.names.named(discharge) == arrival:
 			return false
-		case arrival.DoneEarlier() && discharge.MayBeLater(arrival):
+		case arrival.DoneEarlier() && c.MayBeLater(discharge, arrival):
 			return false
 		case aware && c.names.isNew(arrival):
 		case !dated || !typed && !arrival.DoneEarlier():

@@ -106,11 +106,8 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 		}
 		return at, !present
 	}
-	if period.mayBePaperwork || at > 0 && c.names.filed[r] == nil && c.inNoOrder(r, periods[at-1].Discharge) {
+	if period.mayBePaperwork || at > 0 && c.names.filed[r] == nil && !bounds && c.mayBeUnseenAfter(periods[at-1].Discharge, r) {
 		return at, !present
-	}
-	if at > 0 && !bounds && c.mayBeUnseenAfter(periods[at-1].Discharge, r) && !c.after(r, period.arrivals[0]) {
-		return at, !present // only a clock says that this is care at the door, and not the last stay's
 	}
 	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
 }
@@ -123,9 +120,9 @@ func (c *Chart) clocksMayHideReturn(r *record.Record, period *Stay) bool {
 		return false
 	}
 	tooEarly := len(period.arrivals) > 0 && r.Time < period.arrivals[0].CareTime()-atTheDoor.Milliseconds()
-	doubted := c.inNoOrder(r, period.Discharge) || tooEarly && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
+	doubted := tooEarly && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
 	doubted = doubted || c.mayBeUnseenAfter(r, period.Discharge) && !c.WroteAfter(r, period.Discharge)
-	return doubted && showsPresence(r) && untimed(r)
+	return doubted && showsPresence(r) && r.Untimed()
 }
 
 // mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge
@@ -133,7 +130,7 @@ func (c *Chart) clocksMayHideReturn(r *record.Record, period *Stay) bool {
 // never registered and that the discharge's author did not know of, after the stay had long been quiet.
 func (c *Chart) mayBeReturn(r, discharge *record.Record) bool {
 	if len(c.Merges) > 0 && !c.placed[r.Band()] && !c.IsAbout(discharge, r.Band()) {
-		return untimed(discharge) && r.CareTime() > c.lastCareBefore(discharge)+atTheDoor.Milliseconds()
+		return discharge.Untimed() && r.CareTime() > c.lastCareBefore(discharge)+atTheDoor.Milliseconds()
 	}
 	return (r.Kind == record.KindMove || r.Kind == record.KindTriage) && c.mayFollow(r, discharge)
 }

@@ -130,7 +130,7 @@ func (c *Chart) summarise(s *Stay) {
 		}
 	}
 	// A patient who comes back is often triaged some time before anyone says that they have arrived.
-	if first := s.firstEssential(); s != c.Stays[0] && first != nil && showsPresence(first) && c.names.isNew(s.Arrival) && c.names.filed[s.Arrival] == nil {
+	if first := s.firstEssential(); s != c.Stays[0] && first != nil && (showsPresence(first) || first.Admits()) && c.names.isNew(s.Arrival) && c.names.filed[s.Arrival] == nil {
 		s.Arrival = first
 	}
 	s.Unconfirmed = len(s.Doubtful) > 0

@@ -52,7 +52,7 @@ func (t timing) mayFollow(r, discharge *record.Record) bool {
 	if datedByDay(discharge) {
 		return r.CareTime() > discharge.At() && t.typedAfter(r, discharge)
 	}
-	return untimed(discharge) && t.typedAfter(r, discharge)
+	return discharge.Untimed() && t.typedAfter(r, discharge)
 }
 
 // leftBy is the latest time at which a discharge can mean that the patient left.
@@ -64,26 +64,15 @@ func leftBy(discharge *record.Record) int64 {
 	return discharge.CareTime()
 }
 
-// misdated reports whether a record has only its author's clock to date it, and that clock was plainly wrong.
-func misdated(r *record.Record) bool {
-	afterItsStamp := r.Position.Seq != 0 && r.Time > r.Entry.Stamped*1000+record.CloseCare.Milliseconds()
-	return (r.WrongClock || afterItsStamp) && untimed(r)
-}
-
-// inNoOrder reports whether nothing says which of two records came first: neither author knew of the other, and one is misdated.
-func (t timing) inNoOrder(a, b *record.Record) bool {
-	return (misdated(a) || misdated(b)) && t.Unaware(a, b)
-}
-
-// mayBeUnseenAfter reports whether a record may have followed another whose author had not seen it, whatever their clocks say.
-// Doses and vital signs never count: nearly every outage has some, and the list of patients does not read them.
+// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. Doses and vital signs count only if a clock was plainly wrong,
+// since a discharge does not name each of them, and the list of patients does not read them.
 func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
-	return r.MayBeLater(other) && slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind) && !t.WroteAfter(other, r)
+	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))
 }
 
-func untimed(r *record.Record) bool {
-	_, stated := r.StatedTime()
-	return !stated
+// surelyAfter is after, unless a wrong clock could be all that says so.
+func (t timing) surelyAfter(r, landmark *record.Record) bool {
+	return t.after(r, landmark) && !t.mayBeUnseenAfter(landmark, r)
 }
 
 func datedByDay(r *record.Record) bool {

@@ -148,8 +148,8 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 	if move == nil || !c.InLast(d.discharge) {
 		return
 	}
-	timeToReturn := misdated(d.discharge) || move.CareTime()-d.discharge.CareTime() > record.CloseCare.Milliseconds() || move.CareTime() < d.discharge.CareTime()
-	carriedOver := func(r *record.Record) bool { return !c.WroteAfter(r, d.discharge) || !c.after(r, d.discharge) }
+	timeToReturn := d.discharge.UncheckedTime() || move.UncheckedTime() || move.CareTime()-d.discharge.CareTime() > record.CloseCare.Milliseconds() || move.CareTime() < d.discharge.CareTime()
+	carriedOver := func(r *record.Record) bool { return !c.WroteAfter(r, d.discharge) || !c.surelyAfter(r, d.discharge) }
 	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder), carriedOver) {
 		const advice = "If this patient left and came back, triage them again and review their orders. If they never left, correct the discharge"
 		in.Raise(record.AlertStay, advice, record.History{d.discharge}, PlaceInWords)

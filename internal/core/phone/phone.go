@@ -103,6 +103,7 @@ type Phone struct {
 	sentTo      string     // where a spare last said that the leader is
 
 	siteClock  siteClock
+	clockWatch clockWatch
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
 	schedule   schedule
 	pruning    pruning
@@ -210,7 +211,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 		return event.ID{}, err
 	}
 	if !repeated {
-		notice = p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: w.Fields(), Body: w.Body}, w.Form)
+		notice = p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: p.fieldsOf(w, now), Body: w.Body}, w.Form)
 	}
 	p.out.Notices = append(p.out.Notices, notice)
 	return notice.ID, nil

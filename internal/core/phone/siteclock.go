@@ -53,6 +53,7 @@ func (p *Phone) SiteTime(now clock.Now) int64 { return now.Wall + p.ClockVerdict
 
 // watchClock keeps a correction from lapsing while the phone's clock runs evenly.
 func (p *Phone) watchClock(now clock.Now) {
+	p.clockWatch.observe(now)
 	c := p.siteClock
 	verdict := c.at(now.Wall)
 	if verdict != c.Verdict || c.size() != 0 && now.Wall-c.Checked > c.size()/8 {
@@ -65,7 +66,9 @@ func (p *Phone) setClock(now clock.Now, verdict wire.ClockVerdict) {
 	p.store.Put(siteClockKey, pack.Record(p.siteClock))
 }
 
+// clockReading gives the phone's clock for a report. The server answers only if the phone must correct it.
 func (p *Phone) clockReading(now clock.Now) wire.ClockReading {
+	p.clockWatch = clockWatch{compared: true, last: now}
 	reading := wire.ClockReading{Wall: now.Wall, Verdict: p.ClockVerdict(now)}
 	if p.roster.Setting(roster.SettingZone) == "" {
 		reading.Zone = p.cfg.Zone

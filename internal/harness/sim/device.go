@@ -203,7 +203,7 @@ func (d *device) write(content event.Write) {
 	if err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {
 		stored, _ := d.app.engine.OwnWrite(id)
 		w.record.Wrote(d.disk.truth, content.Form, event.Event{
-			ID: id, After: stored.After, Time: d.app.engine.SiteTime(w.clock(d.offset)), Seen: stored.Seen,
+			ID: id, After: stored.After, Time: d.app.engine.SiteTime(w.clock(d.offset)), Seen: stored.Seen, Fields: stored.Fields,
 			Kind: content.Kind, Entities: content.Entities, Body: content.Body,
 		})
 	}

@@ -26,6 +26,8 @@ type Outage struct {
 	ServerDown, Replaced bool
 	// Jump is how far the first phone's clock goes wrong meanwhile, with no server to say so.
 	Jump time.Duration
+	// Asleep has the phones sleep between turns with their monotonic clocks stopped, so that none can vouch for its time.
+	Asleep bool
 }
 
 // ConditionsOf draws those of a story's site. A third of sites have no outage.
@@ -53,5 +55,8 @@ func ConditionsOf(seed uint64) (c Conditions) {
 		from = o.Until
 	}
 	c.keys = byte(r.Uint32())
+	for i := range c.Outages {
+		c.Outages[i].Asleep = r.IntN(3) == 0
+	}
 	return c
 }

@@ -33,6 +33,8 @@ type site struct {
 type device struct {
 	*app.App
 	skew   atomic.Int64 // of its clock
+	slept  atomic.Int64 // the time that its monotonic clock has missed
+	asleep bool         // between turns
 	cutOff bool
 	jumped bool // its clock has gone wrong since it was cut off
 }
@@ -68,6 +70,7 @@ func (s *site) enrol(name Writer, d *device) {
 	ownClock := func() clock.Now {
 		now := s.now()
 		now.Wall += time.Duration(d.skew.Load()).Milliseconds()
+		now.Skipped -= time.Duration(d.slept.Load())
 		return now
 	}
 	d.App = must(app.Open(app.Config{
@@ -86,7 +89,13 @@ func (s *site) close() {
 
 // skipTo moves the calendar on to a turn.
 func (s *site) skipTo(t Turn) {
-	s.skipped.Add(int64(t.Time().Sub(time.UnixMilli(s.now().Wall))))
+	skip := int64(t.Time().Sub(time.UnixMilli(s.now().Wall)))
+	s.skipped.Add(skip)
+	for _, d := range s.devices {
+		if d.asleep {
+			d.slept.Add(skip)
+		}
+	}
 	s.pass(0)
 }
 
@@ -144,6 +153,7 @@ func (s *site) begin(o Outage) {
 	for _, name := range o.Phones {
 		s.host.cut(name, true)
 		s.devices[name].cutOff = true
+		s.devices[name].asleep = o.Asleep
 	}
 	synctest.Wait()
 	if o.ServerDown {
@@ -169,6 +179,7 @@ func (s *site) end(o Outage) {
 		const secondsToRedial = 8
 		s.host.cut(name, false)
 		s.devices[name].cutOff = false
+		s.devices[name].asleep = false
 		for range secondsToRedial {
 			s.pass(time.Second)
 		}

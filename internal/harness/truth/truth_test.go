@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestEveryAnswerIsRightOrVisiblyInDoubt(t *testing.T) {
@@ -35,15 +33,6 @@ func TestStoriesThatOnceFailed(t *testing.T) {
 			if len(verdict.Findings) > 0 || verdict.Answers == 0 {
 				t.Errorf("of %d answers, these are wrong: %v", verdict.Answers, verdict.Findings)
 			}
-		})
-	}
-}
-
-func TestStoriesThatStillFail(t *testing.T) {
-	for _, name := range must(filepath.Glob("testdata/known/*.json")) {
-		t.Run(filepath.Base(name), func(t *testing.T) {
-			findings := Play(t, []Story{decode[Story](must(os.ReadFile(name)))}, Options{}).Findings
-			knownbug.Expect(t, "N570", len(findings) == 0, "%v", findings)
 		})
 	}
 }

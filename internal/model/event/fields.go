@@ -19,9 +19,10 @@ type Tag uint8
 // The tags below FirstServerTag are the author's, and are part of what it signs. The rest are a server's notes on an
 // event that it stamps. [Event.AsWritten] removes those.
 const (
-	TagReplaces Tag = 1 // the ids of the records that this one replaces
-	TagShown    Tag = 2 // the ids of other records that its author was shown
-	TagKeyCheck Tag = 3 // see Caller
+	TagReplaces      Tag = 1 // the ids of the records that this one replaces
+	TagShown         Tag = 2 // the ids of other records that its author was shown
+	TagKeyCheck      Tag = 3 // see Caller
+	TagCircumstances Tag = 4 // see Circumstances
 
 	FirstServerTag     Tag = 128
 	TagFormerPositions Tag = 128 // the positions that the event has had before

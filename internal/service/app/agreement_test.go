@@ -75,6 +75,7 @@ func agreeWithNoServer(t *testing.T, seed uint64) {
 					body = string(withStay([]byte(body), twinOf[stay.Str]))
 				}
 				id := stamped.Write(1, keys, kind, "%s", body)
+				stamped.Entries[len(stamped.Entries)-1].Fields = written.Fields.WithEdges(nil, nil)
 				twinOf[written.ID.String()] = id.String()
 				return id
 			})

@@ -65,6 +65,7 @@ func logged(t *testing.T, story truth.Story) {
 }
 
 func soak(t *testing.T) {
+	const reportEvery = 5000
 	var total truth.Verdict
 	var mu sync.Mutex
 	var sites errgroup.Group
@@ -76,6 +77,12 @@ func soak(t *testing.T) {
 				mu.Lock()
 				defer mu.Unlock()
 				total.Add(verdict)
+				for _, finding := range verdict.Findings {
+					fmt.Println(finding)
+				}
+				if total.Stories%reportEvery == 0 {
+					fmt.Printf("%d stories so far.\n", total.Stories)
+				}
 			})
 			return nil
 		})
@@ -91,9 +98,6 @@ func summarise(total truth.Verdict) {
 	const seedsShown = 8
 	seeds := map[string][]uint64{}
 	for _, f := range total.Findings {
-		if len(seeds[f.Kind()]) == 0 {
-			fmt.Println(f)
-		}
 		seeds[f.Kind()] = append(seeds[f.Kind()], f.Seed)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(seeds)) {

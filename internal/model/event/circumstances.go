@@ -1,0 +1,28 @@
+package event
+
+// Circumstances are flags that say what state the author's phone was in when it wrote an event. An ordinary event has none.
+type Circumstances uint64
+
+const (
+	// ClockUnchecked says that the phone's clock may have jumped since a server last compared it with the site's.
+	ClockUnchecked Circumstances = 1 << iota
+	// ClockSetBack adds that the phone has seen its clock go backwards, which sleep cannot explain.
+	ClockSetBack
+)
+
+// WithCircumstances returns the fields with exactly those flags.
+func (f Fields) WithCircumstances(c Circumstances) Fields {
+	if c == 0 {
+		return f.With(TagCircumstances, "")
+	}
+	return f.With(TagCircumstances, string(AppendNumbers(nil, uint64(c))))
+}
+
+// WrittenWhile reports whether the event has a flag.
+func (f Fields) WrittenWhile(c Circumstances) bool {
+	if f == "" {
+		return false
+	}
+	flags, _, _ := cutNumber(f.Get(TagCircumstances))
+	return Circumstances(flags)&c != 0
+}
