@@ -80,8 +80,9 @@ func (r *Report) String() string {
 		line("backlog safe", "%s", after(rebuild.BacklogSafeS))
 		line("settled", "%s%s", after(rebuild.SettledS), times(rebuild.SettledOverFloor, "the floor"))
 		if matches := rebuild.CheckpointMatches; matches != nil {
-			line("checkpoint", "of %d events; it matches: %v", rebuild.CheckpointEvents, *matches)
+			line("checkpoint", "of %d events; it matches: %v, %s", rebuild.CheckpointEvents, *matches, after(rebuild.ProvedS))
 		}
+		line("first reads", "the slowest chart took %.0f ms", rebuild.FirstReadMaxMs)
 		if rebuild.SkippedS > 0 {
 			line("skipped", "%.0f s of that", rebuild.SkippedS)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/machine"
@@ -32,6 +33,7 @@ type Reading struct {
 	Skipped   float64        // seconds that the drill has skipped so far
 	Fetched   int64          // bytes of history and outboxes that phones have sent it
 	Usage     machine.Usage
+	Verdict   checkpoint.Verdict // on the checkpoint from before the server started, if it found one
 }
 
 // A Phone is one as it was when the server started.
@@ -58,6 +60,8 @@ type Gauge struct {
 
 	start, last Reading
 	done        *Reading // the one that completed the rebuild
+	proved      *Reading // the first at which the server had held its whole history against the checkpoint
+	slowestRead time.Duration
 	loop        loopWatch
 	settled     *Reading // the first, from then on, at which the backlog was safe
 	opened      float64  // when the server was first seen stamping
@@ -120,6 +124,9 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 	}
 	if g.done != nil && g.settled == nil && unsafe == 0 {
 		g.settled = &r
+	}
+	if g.proved == nil && (r.Verdict == checkpoint.Matches || r.Verdict == checkpoint.Differs) {
+		g.proved = &r
 	}
 	if g.settled != nil {
 		g.loop.observe(r)

@@ -3,6 +3,7 @@ package gauge
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"lifeboat/internal/harness/drill/logbook"
 )
@@ -13,14 +14,16 @@ type Result struct {
 	StartedS float64 `json:"started_s"`
 	Spare    bool    `json:"spare,omitempty"`
 
-	RebuildS     *float64 `json:"rebuild_s"`
-	EssentialsS  *float64 `json:"essentials_s"`
-	AllPhonesS   *float64 `json:"all_phones_s"`
-	BacklogSafeS *float64 `json:"backlog_safe_s"`
-	TermOpenS    *float64 `json:"term_open_s"`
-	SettledS     *float64 `json:"settled_s"`
-	ChartsInUseS *float64 `json:"charts_in_use_s"`
-	SkippedS     float64  `json:"skipped_s"` // of the time until it had settled
+	RebuildS       *float64 `json:"rebuild_s"`
+	EssentialsS    *float64 `json:"essentials_s"`
+	AllPhonesS     *float64 `json:"all_phones_s"`
+	BacklogSafeS   *float64 `json:"backlog_safe_s"`
+	TermOpenS      *float64 `json:"term_open_s"`
+	SettledS       *float64 `json:"settled_s"`
+	ChartsInUseS   *float64 `json:"charts_in_use_s"`
+	ProvedS        *float64 `json:"proved_s"`
+	FirstReadMaxMs float64  `json:"first_read_max_ms"`
+	SkippedS       float64  `json:"skipped_s"` // of the time until it had settled
 
 	AllStampedP99Ms float64 `json:"all_stamped_p99_ms"`
 	AllSafeP99Ms    float64 `json:"all_safe_p99_ms"`
@@ -108,7 +111,12 @@ func (g *Gauge) Result(end float64) Result {
 	waits := g.book.StampWaits(g.opened, until.T, end)
 	allStamped, allSafe := g.book.AllWaits(g.start.T, until.T, end)
 	settled := *cmp.Or(g.settled, &g.last)
+	proved := logbook.Never
+	if g.proved != nil {
+		proved = g.proved.T
+	}
 	return Result{
+		ProvedS: g.since(proved), FirstReadMaxMs: round(g.slowestRead.Seconds() * 1000),
 		SettledS: g.since(max(rebuilt, safe)), ChartsInUseS: g.since(g.chartsBackAt()), SkippedS: round(settled.Skipped - g.start.Skipped),
 		AllStampedP99Ms: allStamped.P99Ms(), AllSafeP99Ms: allSafe.P99Ms(), AllSamples: len(allSafe), Air: airBetween(g.start, settled),
 		StartedS: round(g.start.T), Spare: until.Spare, AwakePhones: awake, Series: g.series,
@@ -118,6 +126,13 @@ func (g *Gauge) Result(end float64) Result {
 		FetchedBytes: until.Fetched, ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
 		LoopCPUS: round(settled.Usage.LoopSeconds), BusiestMinute: g.loop.busiest,
 	}
+}
+
+// NoteFirstRead takes how long it took to read a chart just after the server said that it had the history.
+func (g *Gauge) NoteFirstRead(took time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.slowestRead = max(g.slowestRead, took)
 }
 
 func (g *Gauge) since(t float64) *float64 {

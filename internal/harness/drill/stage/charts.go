@@ -36,7 +36,10 @@ func (s *Stage) confirm(server *Server, held event.Spans) {
 		if !ok || !held.Has(w.Position) {
 			continue
 		}
-		if chart, err := server.Chart(s.ctx, sample.Entity); err == nil && !has(chart, sample.ID) {
+		began := time.Now()
+		chart, err := server.Chart(s.ctx, sample.Entity)
+		server.Gauge.NoteFirstRead(time.Since(began))
+		if err == nil && !has(chart, sample.ID) {
 			s.lie("server %s said that it held %s, but line %d is not in the chart of %v", server.Name, w.Position, w.Line, sample.Entity)
 		}
 	}
