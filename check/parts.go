@@ -54,18 +54,19 @@ func phoneCommand(flags *flag.FlagSet) action {
 func diskCommand(flags *flag.FlagSet) action {
 	lifeboat := lifeboatFlag(flags)
 	dir := flags.String("data", "", "the stopped server's or phone's `folder`")
+	kit := flags.String("kit", "", "for a server, the site's kit `file`")
 	of := flags.String("of", "", "the server's URL, or the phone's `name`")
 	round := flags.String("round", "", "for a phone, a `label` shared by all the phones, which were stopped together")
 	verify := flags.Bool("verify", false, "record only whether the folder verifies")
 	return recording(flags, func(_ context.Context, log *record.Log) error {
 		if *verify {
-			lifeboat().Verify(log, *dir)
+			lifeboat().Verify(log, *dir, *kit)
 			return nil
 		}
 		if *round != "" {
 			return lifeboat().ReadPhoneDisk(log, *dir, *of, *round)
 		}
-		return lifeboat().ReadServerDisk(log, *dir, *of)
+		return lifeboat().ReadServerDisk(log, *dir, *kit, *of)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -30,7 +31,8 @@ const policy = "default-src 'self'; connect-src 'self' wss: https:; script-src '
 
 // Config is what the app is served with.
 type Config struct {
-	Server  trust.Server
+	// Server gives the server's identity, which has no secret while its disk is locked.
+	Server  func() trust.Server
 	Version string // the program's
 	// Rebuilding holds back the updates that phones can do without, for as long as it says so.
 	Rebuilding func(context.Context) bool
@@ -39,7 +41,8 @@ type Config struct {
 // An App serves the phone app, and paces it so that it never crowds out records.
 type App struct {
 	release    *release
-	about      []byte // the server's signed statement of its site and this release
+	server     func() trust.Server
+	about      func() ([]byte, error) // the server's signed statement of its site and this release
 	rebuilding func(context.Context) bool
 	installs   *queue
 	updates    *queue // nobody waits in it: a phone keeps the app that it has, and asks again later
@@ -53,13 +56,13 @@ func newApp(folder fs.FS, cfg Config) *App {
 	if err != nil {
 		panic(err) // the files are part of the binary
 	}
-	name := cfg.Server.SiteName
-	signed, err := about.Sign(about.Statement{Site: name, Practice: kit.IsPractice(name), Release: r.Release}, cfg.Server)
-	if err != nil {
-		panic(err) // it is only strings and numbers
-	}
+	signed := sync.OnceValues(func() ([]byte, error) {
+		name := cfg.Server().SiteName
+		return about.Sign(about.Statement{Site: name, Practice: kit.IsPractice(name), Release: r.Release}, cfg.Server())
+	})
 	return &App{
 		release:    r,
+		server:     cfg.Server,
 		about:      signed,
 		rebuilding: cfg.Rebuilding,
 		installs:   newQueue(installsAtOnce, installPace, longestQueue),
@@ -100,10 +103,18 @@ func (a *App) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // sendAbout lets a browser keep the statement, since every phone asks for it every few minutes.
 func (a *App) sendAbout(w http.ResponseWriter, r *http.Request) {
+	if a.server().Secret == nil {
+		later(w, "This server is waiting for the key to its disk.")
+		return
+	}
+	statement, err := a.about()
+	if err != nil {
+		panic(err) // it is only strings and numbers
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-cache")
-	w.Header().Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(a.about)))
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(a.about))
+	w.Header().Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(statement)))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(statement))
 }
 
 func (f file) ServeHTTP(w http.ResponseWriter, _ *http.Request) {

@@ -37,7 +37,7 @@ func never(context.Context) bool { return false }
 func config(rebuilding func(context.Context) bool) Config {
 	root, _ := trust.NewSecret(rand.Reader)
 	server, _ := trust.NewServer(root, "PRACTICE: Ridge", 0, rand.Reader)
-	return Config{Server: server, Version: "1.2.3", Rebuilding: rebuilding}
+	return Config{Server: func() trust.Server { return server }, Version: "1.2.3", Rebuilding: rebuilding}
 }
 
 func get(a *App, path string, update bool) *httptest.ResponseRecorder {
@@ -123,7 +123,7 @@ func TestUpdatesArePacedOneAtATime(t *testing.T) {
 
 func TestTheServerSignsItsSiteAndItsFiles(t *testing.T) {
 	cfg := config(never)
-	statement, _, err := about.Open(get(newApp(builtApp(), cfg), about.Path, false).Body.Bytes(), cfg.Server.Site)
+	statement, _, err := about.Open(get(newApp(builtApp(), cfg), about.Path, false).Body.Bytes(), cfg.Server().Site)
 	if err != nil || statement.Site != "PRACTICE: Ridge" || !statement.Practice || statement.Release.Name != "1.2.3" {
 		t.Fatalf("got %+v, %v", statement, err)
 	}

@@ -50,7 +50,7 @@ func readSite(dir string) (phones []pool.Holding, err error) {
 
 // readPhone leaves out slices and the outbox.
 func readPhone(dir string) (pool.Holding, error) {
-	st, err := folder.ReadStore(dir)
+	st, err := folder.ReadStore(dir, nil)
 	if err != nil {
 		return pool.Holding{}, err
 	}

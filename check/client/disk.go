@@ -32,18 +32,26 @@ func (l Lifeboat) Run(args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), err
 }
 
-// Verify records whether the folder of a process that has crashed is sound.
-func (l Lifeboat) Verify(log *record.Log, dir string) {
+// withKit adds the kit to a command that reads a stopped server's folder. Releases up to 0.6.0 need none, and take none.
+func (l Lifeboat) withKit(kit string, args ...string) []string {
+	if help, _ := l.Run(args[0], "--help"); kit == "" || !strings.Contains(help, "--kit") {
+		return args
+	}
+	return append(args, "--kit", kit)
+}
+
+// Verify records whether the folder of a process that has crashed is sound. A server's needs the kit's file.
+func (l Lifeboat) Verify(log *record.Log, dir, kit string) {
 	probe := record.Probe{Promise: 1, Claim: "a crash leaves a folder that verifies"}
-	if out, err := l.Run("verify", "--data", dir); err != nil {
+	if out, err := l.Run(l.withKit(kit, "verify", "--data", dir)...); err != nil {
 		probe.Failure = fmt.Sprintf("%s: %s %v", dir, out, err)
 	}
 	log.Add(record.Record{Probe: &probe})
 }
 
 // ReadServerDisk records what is in the folder of the stopped server that served at url.
-func (l Lifeboat) ReadServerDisk(log *record.Log, dir, url string) error {
-	return l.readDisk(log, record.View{Source: record.ServerDisk, Of: url}, "export", "--partial", "--data", dir)
+func (l Lifeboat) ReadServerDisk(log *record.Log, dir, kit, url string) error {
+	return l.readDisk(log, record.View{Source: record.ServerDisk, Of: url}, l.withKit(kit, "export", "--partial", "--data", dir)...)
 }
 
 // ReadPhoneDisk records what is in a stopped phone's folder. A round is all the phones, stopped together.

@@ -49,7 +49,7 @@ func (s *site) crashPhones(also func()) {
 	fmt.Fprintln(s.progress, "        reading the phones' disks, with no phone running")
 	var dirs []string
 	for _, p := range s.phones {
-		s.lifeboat.Verify(s.log, p.dir)
+		s.lifeboat.Verify(s.log, p.dir, "")
 		must(s.lifeboat.ReadPhoneDisk(s.log, p.dir, p.name, round))
 		dirs = append(dirs, p.dir)
 	}

@@ -85,8 +85,8 @@ func kill(cmd *exec.Cmd) {
 func (s *site) crash(v *server) {
 	s.fault(record.Fault{What: "server killed"})
 	v.kill()
-	s.lifeboat.Verify(s.log, v.dir)
-	must(s.lifeboat.ReadServerDisk(s.log, v.dir, v.api.URL))
+	s.lifeboat.Verify(s.log, v.dir, s.kit())
+	must(s.lifeboat.ReadServerDisk(s.log, v.dir, s.kit(), v.api.URL))
 }
 
 // destroy kills a server, and deletes its folder.

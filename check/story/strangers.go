@@ -91,7 +91,7 @@ func (s *site) serverIsStolen() {
 	}
 	time.Sleep(5 * time.Second)
 	kill(thief)
-	got := s.run("export", "--partial", "--data", stolen)
+	got := s.run("export", "--partial", "--data", stolen, "--kit", s.kit())
 	s.expect(7, "a revoked server gets nothing", unless(!strings.Contains(got, secret), "it has a later record"))
 	s.serve(v)
 	s.busy()

@@ -48,7 +48,7 @@ func (s *site) upgrade(earlier, later client.Lifeboat) {
 			s.waitUnheard(v, phones[i:])
 		}
 		killPhones(p)
-		s.lifeboat.Verify(s.log, p.dir)
+		s.lifeboat.Verify(s.log, p.dir, "")
 		s.work(p)
 	}
 	s.recovers(v)

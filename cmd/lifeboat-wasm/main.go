@@ -37,13 +37,14 @@ func main() {
 func open() (*app.App, error) {
 	// The engine reads hundreds of its small records as it opens, and the app reads none of the thousands of charts.
 	name := js.Global().Get("name").String() // each site has its own stores, and the page names the worker after them
-	records, err := browser.OpenStore(name, 4<<10)
-	charts, chartsErr := browser.OpenStore(name+"-charts-1", 0)
+	records, err := browser.OpenEncrypted(name, 4<<10, false)
+	charts, chartsErr := browser.OpenEncrypted(name+"-charts-1", 0, true)
 	if err := errors.Join(err, chartsErr); err != nil {
 		return nil, err
 	}
 	return app.Open(app.Config{
 		Store: records, Cache: charts, Erased: records.Erased, Dial: browser.Dial, DialHub: browser.DialHub,
+		Shred:  func() error { return errors.Join(records.Shred(), charts.Shred()) },
 		Origin: js.Global().Get("origin").String(),
 		Zone:   js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
 	})

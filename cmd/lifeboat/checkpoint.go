@@ -32,23 +32,24 @@ func newCheckpointCommand() *cobra.Command {
 		},
 	}
 	requiredFlag(cmd, &dir, "data", "the server's or phone's folder, `DIR`")
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
 // newestCheckpoint asks the server if one is leading on the folder, and otherwise reads the disk.
 func newestCheckpoint(cmd *cobra.Command, dir string) (checkpoint.Checkpoint, error) {
 	if folder.IsPhone(dir) {
-		return verify.NewestCheckpoint(dir)
+		return verify.NewestCheckpoint(dir, keySource(cmd, dir))
 	}
-	client, err := reach(cmd.Context(), dir, waitToRead)
+	client, err := reach(cmd, dir, waitToRead)
 	if errors.Is(err, control.ErrNotRunning) && !folder.NeverServed(dir) {
-		return verify.NewestCheckpoint(dir)
+		return verify.NewestCheckpoint(dir, keySource(cmd, dir))
 	} else if err != nil {
 		return checkpoint.Checkpoint{}, err
 	}
 	if role, err := client.Role(cmd.Context()); err == nil && (role.Spare || role.DiskError != "") {
 		tell(cmd, "This server is a spare, or cannot write, and signs nothing. This is the newest that it was given; see its time.")
-		return verify.NewestCheckpoint(dir)
+		return verify.NewestCheckpoint(dir, keySource(cmd, dir))
 	}
 	return client.Checkpoint(cmd.Context())
 }

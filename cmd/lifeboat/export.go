@@ -27,13 +27,14 @@ func newExportCommand() *cobra.Command {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				if role, err := c.Role(ctx); err == nil && role.Spare && options.Partial {
 					tell(cmd, "This server is a spare. This is what its disk holds; %s may have more.", role.Following)
-					return readFolder(ctx, dir, export)
+					return readFolder(cmd, dir, export)
 				}
 				return export(ctx, c)
 			})
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "export what there is, even while rebuilding or with gaps")
 	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, patients (one row each), archive (to check against a checkpoint), fhir for FHIR R4 NDJSON, or fhir-zip for a file of each type")
 	return cmd

@@ -26,5 +26,6 @@ func newHealthCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }

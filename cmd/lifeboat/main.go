@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newReportCommand(),
 		newCheckpointCommand(),
 		newReceiveCommand(),
+		newUnlockCommand(),
 		newVerifyCommand(),
 		newRehearseCommand(),
 		newKitCommand(),

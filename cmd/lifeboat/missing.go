@@ -38,6 +38,7 @@ func newMissingCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with every missing entry up to two million")
 	cmd.Flags().Func("from", "print the JSON's next part, from the `POSITION` that it gave as \"next\"", func(text string) error {
 		return from.UnmarshalText([]byte(text))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue"
 )
 
@@ -17,13 +18,22 @@ func newPhoneExportCommand() *cobra.Command {
 		Short: "Take the records from the phones themselves, when every kit is lost",
 		Long: "Merge what some phones of one site hold into one history, each event once and in order, for `lifeboat import`.\n" +
 			"Each PHONE is a phone's folder, or the rescue file that its app saved. It needs no server and no kit, and changes nothing.\n" +
+			"A rescue file is locked: it opens together with two other phones (one other, at a site of under four), or with --kit.\n" +
 			"The result is every record in the clear, so have someone who answers for the records watch, and delete it afterwards.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			sources = append(sources, args...)
 			if len(sources) == 0 {
 				return errors.New("name the folder or rescue file of at least one phone")
 			}
-			history, err := rescue.Read(sources)
+			k, err := givenKit(cmd)
+			if err != nil {
+				return err
+			}
+			var dealer *unlock.Dealer
+			if k != nil {
+				dealer = k.Dealer()
+			}
+			history, err := rescue.Read(sources, dealer)
 			if err != nil {
 				return err
 			}
@@ -36,6 +46,7 @@ func newPhoneExportCommand() *cobra.Command {
 	}
 	cmd.Flags().StringArrayVar(&sources, "data", nil, "a phone's folder, `DIR`; the same as naming it as an argument")
 	cmd.Flags().BoolVar(&partial, "partial", false, "export even if some events are known to be missing")
+	cmd.Flags().String("kit", "", "the site's kit `FILE`, which opens a rescue file without other phones")
 	return cmd
 }
 

@@ -60,7 +60,7 @@ func handoverOf(dir string) ([]byte, error) {
 	if !folder.IsPhone(dir) {
 		return nil, fmt.Errorf("%s is not a phone's folder", dir)
 	}
-	st, err := folder.ReadStore(dir)
+	st, err := folder.ReadStore(dir, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	}
 	defer func() {
 		if closed := st.Close(); errors.Is(err, errRetired) {
-			if err = folder.ErasePhone(o.dir); err == nil {
+			if err = folder.ErasePhone(folder.KeyFilesOf(o.dir), o.dir); err == nil {
 				cmd.PrintErrln("This phone has been retired, and has erased itself.") // standard output has only JSON lines
 			}
 		} else {

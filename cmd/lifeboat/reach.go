@@ -23,13 +23,15 @@ const (
 )
 
 // reach returns a client of the server that is running on dir, or that starts within the wait.
-func reach(ctx context.Context, dir string, wait time.Duration) (*control.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+answerWithin)
+func reach(cmd *cobra.Command, dir string, wait time.Duration) (*control.Client, error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), wait+answerWithin)
 	defer cancel()
 	client := control.NewClient(dir)
 	for began := time.Now(); ; wake.After(ctx, 20*time.Millisecond) {
 		_, err := client.Role(ctx)
 		switch {
+		case err == nil:
+			return client, offerKit(cmd, dir, client)
 		case !errors.Is(err, control.ErrNotRunning):
 			return client, err
 		case folder.IsPhone(dir):
@@ -45,7 +47,7 @@ func reach(ctx context.Context, dir string, wait time.Duration) (*control.Client
 
 // change runs a command that needs a running server.
 func change(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
-	client, err := reach(cmd.Context(), dir, waitToChange)
+	client, err := reach(cmd, dir, waitToChange)
 	if err != nil {
 		return err
 	}
@@ -54,27 +56,27 @@ func change(cmd *cobra.Command, dir string, f func(context.Context, *control.Cli
 
 // read runs a command on the running server, or else on what its folder holds.
 func read(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
-	client, err := reach(cmd.Context(), dir, waitToRead)
+	client, err := reach(cmd, dir, waitToRead)
 	switch {
 	case errors.Is(err, control.ErrNotRunning) && !folder.NeverServed(dir):
-		tell(cmd, "No server is running on %s. This is what its disk holds; the phones may have more.", dir)
-		return readFolder(cmd.Context(), dir, f)
+		return readFolder(cmd, dir, f)
 	case err != nil:
 		return err
 	}
 	return f(cmd.Context(), client)
 }
 
-func readFolder(ctx context.Context, dir string, f func(context.Context, *control.Client) error) error {
-	stopped, err := serverhost.ReadStopped(dir)
+func readFolder(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
+	stopped, err := serverhost.ReadStopped(dir, keySource(cmd, dir))
 	if err != nil {
-		return err
+		return fmt.Errorf("no server is running, and the folder cannot be read: %w", err)
 	}
 	defer stopped.Close()
+	tell(cmd, "No server is running on %s. This is what its disk holds; the phones may have more.", dir)
 	endpoint, err := control.Listen(dir, stopped)
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
-	return f(ctx, endpoint.Client())
+	return f(cmd.Context(), endpoint.Client())
 }

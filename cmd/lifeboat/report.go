@@ -46,6 +46,7 @@ func newReportCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	cmd.Flags().StringVar(&options.Day, "day", "", "the day, in the site's time zone (default: today)")
 	cmd.Flags().StringVar(&format, "format", "text", "text; csv, which names no patient; or json, with the patients of each count")
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "count what there is, even while rebuilding or with gaps")

@@ -32,6 +32,7 @@ func newReviewListCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&rejected, "rejected", false, "print those that have been rejected, instead of those that wait")
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
@@ -52,6 +53,7 @@ func newReviewAcceptCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
@@ -72,6 +74,7 @@ func newReviewRejectCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
@@ -90,6 +93,7 @@ func newReviewActsCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
@@ -110,6 +114,7 @@ func newReviewDismissCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 

@@ -137,7 +137,7 @@ func mount(ctx context.Context, host *serverhost.Host, log *slog.Logger) http.Ha
 		err := host.Peek(ctx, func(s *server.Server) { rebuilding = s.Status().State == server.Rebuilding })
 		return err == nil && rebuilding
 	}
-	mux.Handle("/", web.NewApp(web.Config{Server: host.Identity(), Version: versionText(), Rebuilding: rebuilding}))
+	mux.Handle("/", web.NewApp(web.Config{Server: host.Identity, Version: versionText(), Rebuilding: rebuilding}))
 	return mux
 }
 

@@ -37,6 +37,7 @@ func newZoneCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
@@ -76,6 +77,7 @@ func newTableCommand(name, about, rows, otherwise string, set func(*control.Clie
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 
@@ -95,6 +97,7 @@ func newAbsentAfterCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	return cmd
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/control"
 )
 
@@ -45,6 +46,7 @@ func newStatusCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	return cmd
 }
@@ -56,6 +58,8 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("state\t%s; %s", r.State, r.Role.DiskError)
 		t.row("\tIt confirms nothing, and phones keep their writes. Make room, and it goes on by itself.")
 		t.row("in memory\t%d events, the latest not yet on its disk; %s", r.InMemory.Events, control.Describe(r.InMemory.Standing))
+	case r.Role.Locked && r.Role.Standby == nil:
+		t.row("state\t%s; locked", r.State)
 	case r.Role.Standby != nil:
 		t.row("state\tstandby, %s, at %s", r.Role.Standby.State, r.Role.Standby.URL)
 		t.row("\t%s", r.Role.Standby.Advice)
@@ -81,6 +85,9 @@ func (r statusReport) print(w io.Writer) error {
 	}
 	for _, warning := range r.Role.Warnings {
 		t.row("warning\t%s", warning)
+	}
+	if r.Role.KeyOnDisk {
+		t.row("disk key\t%s", serverhost.KeyOnDiskAdvice)
 	}
 	if usb := r.Role.USB; usb != nil {
 		t.row("USB copy\t%s", strings.TrimSuffix(fmt.Sprintf("%s, %d entries in %s (%s)", usb.State, usb.Entries, usb.Dir, usb.Error), " ()"))

@@ -39,6 +39,7 @@ func newTokenCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "the `NAME` of the person or system that will hold it")
 	cmd.Flags().StringVar(&role, "role", string(token.Write), "its `ROLE`: monitor, read, write or operator")
 	cmd.Flags().StringVar(&revoke, "revoke", "", "revoke every token of this `NAME`")
@@ -71,7 +72,7 @@ func issueToken(cmd *cobra.Command, dir, name string, role token.Role) error {
 }
 
 func revokeTokens(cmd *cobra.Command, dir, name string) error {
-	known, err := knownTokens(cmd.Context(), dir)
+	known, err := knownTokens(cmd, dir)
 	if err := cmp.Or(err, known.Role.Refusal()); err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func revokeTokens(cmd *cobra.Command, dir, name string) error {
 	}
 	pending, err := spreadTokens(cmd.Context(), dir)
 	// Where the site has had no other server, nothing else can be honouring the token.
-	if alone := known.Role.Stopped && known.Servers <= 1; err != nil && !alone {
+	if alone := known.Role.Stopped && !known.Role.Locked && known.Servers <= 1; err != nil && !alone {
 		return fmt.Errorf("only this folder has the revocation, so another server may still honour the token; run this where the site's server is leading: %w", err)
 	}
 	if err != nil || pending {
@@ -98,12 +99,12 @@ func storeRevocations(files token.Store, known control.Tokens, name string) erro
 		}
 	}
 	// Other servers have sign-ins of their own, and may have tokens that wait to be recorded.
-	if name == token.KitSession || known.Servers > 1 {
+	if name == token.KitSession || known.Servers > 1 || known.Role.Locked {
 		if err := files.SignOutAll(name); err != nil {
 			return err
 		}
 	}
-	if len(named) == 0 && name != token.KitSession {
+	if len(named) == 0 && name != token.KitSession && !known.Role.Locked {
 		return fmt.Errorf("no token is named %q", name)
 	}
 	return nil
@@ -122,18 +123,21 @@ func spreadTokens(ctx context.Context, dir string) (pending bool, err error) {
 }
 
 // knownTokens asks the running server, or reads the folder of one that is stopped or slow to start.
-func knownTokens(ctx context.Context, dir string) (control.Tokens, error) {
-	ctx, cancel := context.WithTimeout(ctx, tokenPatience)
+func knownTokens(cmd *cobra.Command, dir string) (control.Tokens, error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), tokenPatience)
 	defer cancel()
 	known, err := control.NewClient(dir).Tokens(ctx)
-	if errors.Is(err, control.ErrNotRunning) || ctx.Err() != nil {
-		return control.TokensOnDisk(dir)
+	if errors.Is(err, control.ErrNotRunning) || ctx.Err() != nil || known.Role.Locked {
+		known, err = control.TokensOnDisk(dir, keySource(cmd, dir))
+	}
+	if known.Role.Locked {
+		tell(cmd, "The folder is encrypted, so only the tokens that were made in it are known. For the others, give --kit FILE.")
 	}
 	return known, err
 }
 
 func listTokens(cmd *cobra.Command, dir string) error {
-	known, err := knownTokens(cmd.Context(), dir)
+	known, err := knownTokens(cmd, dir)
 	for _, t := range known.Live {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", t.Name, t.Role)
 	}

@@ -40,6 +40,7 @@ func newVerifyCommand() *cobra.Command {
 	cmd.Flags().Var((*nonEmpty)(&options.archive), "archive", "a `FILE` from lifeboat export --format archive")
 	cmd.Flags().Var((*nonEmpty)(&options.checkpoint), "checkpoint", "a `FILE` from lifeboat checkpoint")
 	cmd.Flags().BoolVar(&options.asJSON, "json", false, "print the report as JSON")
+	stoppedKitFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("data", "archive")
 	return cmd
 }
@@ -47,13 +48,15 @@ func newVerifyCommand() *cobra.Command {
 func (o verifyOptions) verifyFolder(cmd *cobra.Command) error {
 	var match *verify.Match
 	if o.checkpoint != "" {
-		found, err := o.against(o.dir, verify.FolderAgainst)
+		found, err := o.against(o.dir, func(dir string, c checkpoint.Checkpoint) (verify.Match, error) {
+			return verify.FolderAgainst(dir, keySource(cmd, dir), c)
+		})
 		if err != nil {
 			return err
 		}
 		match = &found
 	}
-	report, err := verify.Folder(o.dir)
+	report, err := verify.Folder(o.dir, keySource(cmd, o.dir))
 	if err != nil {
 		return err
 	}
@@ -116,6 +119,10 @@ func mismatch(path string, match *verify.Match) error {
 func printReport(cmd *cobra.Command, report verify.Report) {
 	for _, line := range report.Damage {
 		fmt.Fprintln(cmd.OutOrStdout(), "damaged:", line)
+	}
+	if report.Locked {
+		fmt.Fprintln(cmd.OutOrStdout(), "only the records' checksums were checked: the folder is encrypted, so its seals need --kit FILE or a running server")
+		return
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%d entries in %d sealed runs are sound\n", report.Entries, report.Runs)
 	if report.Shares > 0 {

@@ -11,6 +11,7 @@ export const headings = {
   excepted: "Whole, with exceptions",
   outOfTouch: "Out of touch with the phones",
   spare: "This server is the spare",
+  locked: "This server is waiting for its key",
   standby: "This machine is the standby",
   silent: "The server does not answer",
   diskFailed: "The server cannot write to its disk",

@@ -78,12 +78,26 @@ const standby = ({ state, url, server, advice }) =>
     ),
   );
 
+/** @param {Status} status */
+const locked = ({ role }) =>
+  h(
+    "div",
+    {},
+    h(
+      "section",
+      { class: "standing", "data-state": "rebuilding" },
+      h("h1", { role: "status" }, headings.locked),
+      h("p", {}, role.warnings?.join(" ") ?? ""),
+    ),
+  );
+
 /**
  * What a server that does not lead shows, in place of every screen.
  * @param {Status} status
  */
 function understudy(status) {
   if (status.role.standby) return standby(status.role.standby);
+  if (status.role.locked) return locked(status);
   return status.state === "spare" ? spare(status) : undefined;
 }
 

@@ -69,6 +69,8 @@
  * @property {boolean} [mirror]
  * @property {boolean} [revoked]
  * @property {string[]} [spares]
+ * @property {boolean} [locked]
+ * @property {boolean} [key_on_disk]
  * @property {string[]} [standbys_on]
  * @property {{state: string, url: string, server?: string, advice: string}} [standby]
  * @property {string[]} [warnings]

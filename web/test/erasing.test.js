@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
-import { storedText } from "./stored.js";
+import { storedKeys, storedText } from "./stored.js";
 
 const name = "Zxqvwy";
 
@@ -21,14 +21,23 @@ test("a revoked phone", async (t) => {
   await red.record("Register", { Wristband: "P-1", Name: name });
   await eventually(() => assert.equal(site.events().length, 1));
   assert.ok((await storedText(red.page)).includes(name));
+  const keys = await storedKeys(red.page);
+
+  await t.test("had its records encrypted, under keys that were in the browser's files", () => {
+    assert.deepEqual(red.filesWith(new RegExp(name)), []);
+    assert.equal(keys.length, 2);
+    for (const key of keys) assert.notDeepEqual(red.filesWithBytes(key), []);
+  });
+
   site.run("revoke", "phone", "red");
 
   await t.test("deletes its records", () =>
     eventually(async () => assert.ok(!(await storedText(red.page)).includes(name))),
   );
 
-  await t.test("has them in none of the browser's files", { todo: "N33" }, async () => {
+  await t.test("has neither them nor their keys in any of the browser's files", async () => {
     await red.restart();
+    await eventually(() => keys.forEach((key) => assert.deepEqual(red.filesWithBytes(key), [])));
     assert.deepEqual(red.filesWith(new RegExp(name)), []);
   });
 });

@@ -1,7 +1,7 @@
 // Uses the phone app as staff do: by what is on the screen.
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { existsSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { cameraFile, openProfile, phoneScreen } from "./browser.js";
 import { patienceMs } from "./site.js";
@@ -186,6 +186,14 @@ export class Phone {
     const folder = join(this.home, "profile", "Default", "IndexedDB");
     assert.ok(existsSync(folder));
     return spawnSync("grep", ["-rlaE", text.source, folder], { encoding: "utf8" }).stdout.split("\n").filter(Boolean);
+  }
+
+  /**
+   * The files of the profile's databases that have some bytes in them.
+   * @param {Buffer} bytes
+   */
+  filesWithBytes(bytes) {
+    return this.filesWith(/^/).filter((file) => readFileSync(file).includes(bytes));
   }
 
   /** The states of this phone's own records on the open chart, newest first. */

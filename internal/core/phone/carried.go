@@ -60,6 +60,9 @@ func (p *Phone) onDropCarried(m *wire.DropCarried) error {
 	if p.link.term == p.roster.Highest() || p.link.revoked {
 		p.carried.Drop(m.IDs)
 	}
+	if p.link.revoked {
+		p.purging.purgedAt = 0 // or they would stay in its files until the next purge
+	}
 	return nil
 }
 

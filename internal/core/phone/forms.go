@@ -21,7 +21,7 @@ var ErrFormUnread = errors.New("this form may be recorded already, in a part of 
 const (
 	formBlockPrefix = "pg"
 	formCountKey    = "pn"
-	// A block must fit in a vital value of 255 bytes, and a form takes up to 42.
+	// A block must fit in a vital value once it is encrypted, and a form takes up to 42.
 	formsInBlock = 6
 	// bytesInForm is about what a form takes on disk, in both copies together.
 	bytesInForm = 48

@@ -117,6 +117,9 @@ func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 	if challenge, ok := m.(*wire.Challenge); ok && l.server == nil {
 		return p.onChallenge(now, challenge)
 	}
+	if ask, ok := m.(*wire.AskKey); ok && l.server == nil {
+		return p.onAskKey(ask)
+	}
 	refusal, refused := m.(*wire.Refusal)
 	if l.server == nil {
 		if refused {
@@ -132,6 +135,9 @@ func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 		return fmt.Errorf("that server is a spare, and says that the leader is at %q", m.URL)
 	case *wire.AskRoster:
 		p.send(&wire.Roster{Pieces: wire.Fitting(p.roster.Beyond(m.Have))})
+		return nil
+	case *wire.Keys:
+		p.onKeys(m)
 		return nil
 	case *wire.Welcome:
 		return p.onWelcome(now, m)
@@ -162,6 +168,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	l.serversTerm = m.Term
 	l.lag = now.Mono - l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
+	proof.Keys = p.Keys().Fingerprint()
 	if p.id.Token != nil {
 		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
 	}

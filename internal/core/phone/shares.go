@@ -14,8 +14,8 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// bytesInShare is allowed for a share's proof and key.
-const bytesInShare = 200
+// bytesInShare is allowed for a share's proof and key, and what the store adds.
+const bytesInShare = 176 + store.Overhead
 
 var errDisproved = errors.New("it is not as the server signed it")
 

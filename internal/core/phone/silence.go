@@ -85,10 +85,11 @@ func Enquiry() []byte { return wire.Encode(&wire.Hello{Version: wire.Version}) }
 // Enquired gives up on a link that is still silent: at once if its address is now in another term, and otherwise soon,
 // since a whole new link has been quicker. The reply need prove nothing, as whoever could forge it could also cut the link.
 func (p *Phone) Enquired(now clock.Now, reply []byte) {
-	m, _ := wire.Decode(reply) // nil if it is malformed
+	m, _ := wire.Decode(reply)    // nil if it is malformed
+	_, locked := m.(*wire.AskKey) // only a server that has just started is
 	switch challenge, ok := m.(*wire.Challenge); {
-	case !ok || p.link == nil || p.link.pinged == 0:
-	case challenge.Term != p.link.term:
+	case !ok && !locked || p.link == nil || p.link.pinged == 0:
+	case locked || challenge.Term != p.link.term:
 		p.hangUp(ErrRestarted)
 	default:
 		p.link.bypassed = now.Mono

@@ -1,9 +1,11 @@
 package phone
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 )
 
@@ -24,5 +26,12 @@ func TestAHushedPhonePingsLaterUnlessAReceiptIsOverdue(t *testing.T) {
 		if now.Mono < c.want || now.Mono > c.want+50*time.Millisecond {
 			t.Errorf("%s: it pings after %v", name, now.Mono)
 		}
+	}
+}
+
+func TestALockedServerAtASilentLinksAddressHasRestarted(t *testing.T) {
+	p := &Phone{link: &link{pinged: 1}}
+	if p.Enquired(clock.Now{}, wire.Encode(&wire.AskKey{})); !errors.Is(p.out.Hangup, ErrRestarted) {
+		t.Errorf("the phone kept its dead link: %v", p.out.Hangup)
 	}
 }

@@ -140,6 +140,7 @@ func (s *Server) welcome(c *session) {
 	s.resetSession(c)
 	m := &wire.Welcome{Revoked: c.Client.Member.Revoked, Hush: s.air.hush.Tell(c)}
 	if s.terms.Open() != 0 && !m.Revoked {
+		s.dealKeys(c)
 		m.Term = s.terms.Open()
 		m.Pieces = wire.Fitting(s.roster.Beyond(c.RosterSent))
 		c.RosterSent = s.roster.Vector()

@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/store"
 )
 
@@ -50,7 +51,9 @@ type Config struct {
 	Random     io.Reader
 	// HandoverKey opens what phones lock for the site's servers. Its public half goes on a roster that has none.
 	HandoverKey *ecdh.PrivateKey
-	Rehearsal   *Rehearsal // set only for the blank server of one
+	// Dealer makes the keys with which phones unlock servers, and lock their rescue files.
+	Dealer    *unlock.Dealer
+	Rehearsal *Rehearsal // set only for the blank server of one
 	// DirectoryKey locks the parts of the directory that name patients.
 	DirectoryKey directory.Key
 	// DiskBehind, if set, reports whether too much has been put in the store that is not yet synced.

@@ -46,6 +46,7 @@ type Proof struct {
 	Roster roster.Vector
 	Join   *Join       // from a phone whose enrolment is not done yet
 	Mirror *trust.Cert // from a spare or a copy, in place of Phone
+	Keys   uint32      // the fingerprint of the Keys that the phone holds, or zero
 	// Report goes to a server that has yet to open a term, which can then fetch history with no Welcome.
 	Report    *Report
 	Signature trust.Signature

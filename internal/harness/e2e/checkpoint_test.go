@@ -55,7 +55,7 @@ func TestARebuiltServerAndItsArchiveMatchTheDeadOnesCheckpoint(t *testing.T) {
 		t.Errorf("the status says %+v", c)
 	}
 	run(t, "verify", "--data", second.dir, "--checkpoint", file)
-	differs(t, "are missing", "verify", "--data", site.path("backup"), "--checkpoint", file)
+	differs(t, "are missing", "verify", "--data", site.path("backup"), "--kit", site.kit, "--checkpoint", file)
 	refused(t, "altered", "verify", "--data", second.dir, "--checkpoint", save("edited.txt", strings.Replace(signed, "events 30", "events 29", 1)))
 
 	archive := run(t, "export", "--data", second.dir, "--format", "archive")

@@ -109,6 +109,7 @@ func (s *site) eachHandsOverAll(stopped *server, events int, phones []*phone) {
 	}
 	for _, p := range phones { // a write is copied at three phones, so the fourth may still be getting it
 		base := restart("for the file of "+p.name, anyPort)
+		run(s.t, "unlock", "--data", base.dir, "--kit", s.kit) // no phone looks there
 		eventually(s.t, "the file of "+p.name+" has every write", func() bool {
 			_, _, err := try("receive", "--data", base.dir, s.handOver(p.name))
 			return err == nil && base.status().Events == events

@@ -7,12 +7,15 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
 // crashLoop leaves a stopped server's folder as a night of restarts would: with more terms than one message can name.
-func crashLoop(t *testing.T, dir string) {
-	f, err := folder.OpenServer(dir, nil, diskstore.Options{})
+func crashLoop(t *testing.T, dir, kitPath string) {
+	k, err := kit.Load(kitPath)
+	check(t, err)
+	f, err := folder.OpenServer(dir, k, diskstore.Options{})
 	check(t, err)
 	id := f.Identity.Server
 	known := roster.Load(f.Store, id.Site)
@@ -32,7 +35,7 @@ func TestAServerIsReplacedAfterThousandsOfRestarts(t *testing.T) {
 	phones := site.enrol(first, "amal", "bea", "chen")
 	write("safe", 1, phones...)
 	first.stop()
-	crashLoop(t, first.dir)
+	crashLoop(t, first.dir, site.kit)
 
 	again := site.serve("first", first.address())
 	write("safe", 1, phones...)

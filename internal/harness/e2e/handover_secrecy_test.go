@@ -22,6 +22,7 @@ func TestARevokedServerCannotReadALaterHandoverFile(t *testing.T) {
 	second.receive(file)
 	second.destroy()
 
+	site.breakOpen("first")
 	thief := site.serve("first", anyPort)
 	refused(t, "only with the kit", "receive", "--data", thief.dir, file)
 	thief.stop()

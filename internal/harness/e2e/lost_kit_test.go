@@ -68,7 +68,7 @@ func TestWritesAreRescuedFromAPhoneThatHasLostItsIdentity(t *testing.T) {
 	write("local", 20, dara)
 	dara.stop()
 	eachFile(t, site.path("dara"), func(path string, data []byte) {
-		check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("https://"), []byte("????????")), 0o600))
+		check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("\xffpi"), []byte("???")), 0o600)) // the keys of its two identity records
 	})
 	refused(t, "lost its identity", "phone", "run", "--data", site.path("dara"))
 

@@ -64,6 +64,7 @@ func TestTheDailyReportHasTheSitesDayAndItemsAndItsStanding(t *testing.T) {
 	prints(t, "No age that can be read:\n  00:00  \"P-2\"", report...)
 	refused(t, "is not a day", "report", "--data", first.dir, "--day", "1/3/2027")
 	first.stop()
+	report = append(report, "--kit", site.kit)
 	refused(t, "--partial", report...)
 	prints(t, "rebuilding; phones not heard: 3; counts may be too low", append(report, "--partial")...)
 }

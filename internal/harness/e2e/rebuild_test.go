@@ -39,8 +39,8 @@ func TestRestartKeepsHistoryAndFingerprint(t *testing.T) {
 	fingerprint, before := first.await("whole", 30).Fingerprint, first.export()
 	first.stop()
 
-	refused(t, "--partial", "export", "--data", first.dir)
-	if stopped := run(t, "export", "--data", first.dir, "--partial"); stopped != before {
+	refused(t, "--partial", "export", "--data", first.dir, "--kit", site.kit)
+	if stopped := run(t, "export", "--data", first.dir, "--partial", "--kit", site.kit); stopped != before {
 		t.Errorf("the stopped server's export is\n%s", stopped)
 	}
 	refused(t, "no server is running", "invite", "--data", first.dir, "--name", "dara")

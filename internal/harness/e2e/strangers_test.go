@@ -72,10 +72,10 @@ func TestRevokedServerIsNotFollowed(t *testing.T) {
 	}
 	for range 2 {
 		stolen.kill()
-		stolen = site.serve("first", anyPort)
+		stolen = site.serve("first", anyPort, "--kit", site.kit)
 		eventually(t, "the stolen server stamps", func() bool { return stolen.status().Stamping })
 	}
-	replacement = site.serve("replacement", replacement.address(), "--peer", stolen.url)
+	replacement = site.serve("replacement", replacement.address(), "--peer", stolen.url, "--kit", site.kit)
 	replacement.awaitLog("another server answers")
 
 	var again []*phone

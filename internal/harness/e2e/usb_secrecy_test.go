@@ -23,6 +23,7 @@ func TestARevokedServerCannotReadLaterCopies(t *testing.T) {
 
 	site.copyFolder("stick", "found")
 	check(t, os.RemoveAll(filepath.Join(stolen.dir, "shelf")))
+	site.breakOpen("first")
 	thief := site.serve("first", anyPort, "--copy", site.path("found"))
 	thief.awaitStick("current", 15)
 

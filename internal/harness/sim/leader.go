@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 )
 
 const essentialKind = "allergy"
@@ -43,6 +44,7 @@ func (m *machine) lead(founding bool) {
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKey: w.handoverKey(),
+		Dealer: dealer,
 	}, l.now()))
 	m.leader = l
 	l.drain = l.act
@@ -142,3 +144,6 @@ func (l *leader) send(sends []server.Send, ok bool) {
 		}
 	}
 }
+
+// dealer gives the phones their keys, as a real server does.
+var dealer = unlock.NewDealer([32]byte{1})

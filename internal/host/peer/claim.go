@@ -50,6 +50,8 @@ type Standing struct {
 	DiskFailed bool `json:"disk_failed,omitempty"`
 	// Standby is true of one that has no records, and waits until phones need it.
 	Standby bool `json:"standby,omitempty"`
+	// KeyWithdrawn is true of a leader whose key has left its disk, because phones can give it back. They can do so for any server.
+	KeyWithdrawn bool `json:"key_withdrawn,omitempty"`
 	// Verdict is a leader's word to a standby that has asked, on whether the site can rely on it, or to any server that is revoked.
 	Verdict string `json:"verdict,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link"
+	"lifeboat/internal/model/unlock"
 )
 
 // ServeHTTP answers another server's claim with this one's, and begins to watch the caller.
@@ -53,22 +54,32 @@ func (w *Watcher) ask(ctx context.Context, url string) (Claim, error) {
 	if err != nil {
 		return Claim{}, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+Path, bytes.NewReader(introduction))
-	if err != nil {
-		return Claim{}, err
-	}
-	response, err := w.transport.RoundTrip(request)
+	response, err := post(ctx, w.transport, url+Path, introduction)
 	if err != nil {
 		return Claim{}, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 100))
-		return Claim{}, fmt.Errorf("it answered %q", bytes.TrimSpace(reason))
-	}
 	binding, err := link.Binding(response.TLS)
 	if err != nil {
 		return Claim{}, err
 	}
 	return open(response.Body, w.cfg.Identity.Site, binding)
+}
+
+// post gives the response only if its status is 200.
+func post(ctx context.Context, transport *http.Transport, url string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusGone {
+		return nil, unlock.ErrRevoked
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 100))
+	return nil, fmt.Errorf("it answered %q", bytes.TrimSpace(reason))
 }

@@ -93,6 +93,13 @@ func (w *Watcher) Watch(urls ...string) {
 	}
 }
 
+// Addresses is all that are watched, in order.
+func (w *Watcher) Addresses() []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Sorted(maps.Keys(w.asked))
+}
+
 func (w *Watcher) watch(url string, asked func()) {
 	defer asked()
 	for first, answering := true, false; ; first = false {

@@ -1,5 +1,6 @@
 // Package serverhost runs a server: it gives the deciding code its sockets, disk, clock and goroutines, and decides whether
-// the process leads (lead.go), follows as a spare (follow.go) or waits as a standby (standby.go).
+// the process leads (lead.go), follows as a spare (follow.go) or waits as a standby (standby.go). After a restart it
+// first waits for the key to its disk (locked.go), which is kept off that disk while phones can give it back (key.go).
 //
 // While it leads, these goroutines run:
 //

@@ -21,6 +21,7 @@ import (
 	"lifeboat/internal/host/usbcopy"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store"
@@ -92,6 +93,8 @@ func (c Config) withDefaults() Config {
 type Host struct {
 	cfg        Config
 	folder     *folder.Server
+	lock       *lock
+	dealer     *unlock.Dealer
 	store      *watchedStore
 	web        *web
 	urls       atomic.Pointer[[]string] // given to phones
@@ -132,14 +135,11 @@ func Open(cfg Config) (*Host, error) {
 		h.root = cfg.Kit.Root()
 	}
 	h.cfg.Kit = nil
-	h.store = &watchedStore{Store: h.folder.Store}
-	if cfg.WrapStore != nil {
-		h.store.Store = cfg.WrapStore(h.folder.Store)
-	}
 	h.openRehearsals()
-	h.usb = h.newKeeper()
 	h.prepared = folder.LoadStandby(cfg.Dir)
-	h.waiting.Store(h.standsBy())
+	if h.lock, err = newLock(h.folder, h.prepared != nil && !cfg.Mirror); err != nil {
+		return nil, errors.Join(err, h.folder.Close())
+	}
 	if err := h.listen(); err != nil {
 		return nil, errors.Join(err, h.folder.Close())
 	}
@@ -149,8 +149,41 @@ func Open(cfg Config) (*Host, error) {
 	return h, nil
 }
 
+// useDisk makes the parts of the host that need the folder's key, and then lets in everything that waits for them.
+func (h *Host) useDisk() {
+	h.store = &watchedStore{Store: h.folder.Store}
+	if h.cfg.WrapStore != nil {
+		h.store.Store = h.cfg.WrapStore(h.folder.Store)
+	}
+	h.dealer = h.folder.Identity.Dealer()
+	h.usb = h.newKeeper()
+	h.waiting.Store(h.standsBy())
+	h.peers = peer.NewWatcher(peer.Config{
+		Identity: h.folder.Identity.Server, URL: h.URL, Standing: h.standing, Standby: h.waiting.Load, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
+	})
+	close(h.lock.opened)
+}
+
 // Run serves until ctx ends or the server cannot go on. Then it syncs, and lets go of the folder and the port.
 func (h *Host) Run(ctx context.Context) error {
+	following, stopFollowing := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	follower.Go(func() { h.followAddress(following) })
+	err := h.fetchKey(ctx)
+	if !h.Locked() {
+		err = h.runUnlocked(ctx)
+	}
+	stopFollowing()
+	follower.Wait()
+	h.web.close()
+	h.lock.turning.Lock()
+	defer h.lock.turning.Unlock()
+	h.lock.stopped = true
+	return errors.Join(err, h.folder.Close())
+}
+
+// runUnlocked plays the server's roles until ctx ends or it cannot go on.
+func (h *Host) runUnlocked(ctx context.Context) error {
 	stopCopy := func() {}
 	startCopy := sync.OnceFunc(func() { stopCopy = h.startCopy(ctx) })
 	if !h.waiting.Load() { // a standby reads no stick until it is called
@@ -158,7 +191,7 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { h.followAddress(watching) })
+	watcher.Go(func() { h.mindKey(watching) })
 	watcher.Go(func() { h.sampleDaily(watching) })
 	err := h.takeRoles(ctx, startCopy)
 	stopWatching()
@@ -166,8 +199,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.rehearsals.close()
 	stopCopy()
 	h.peers.Close()
-	h.web.close()
-	return errors.Join(err, h.folder.Close())
+	return err
 }
 
 // Do calls f with the server to itself, and returns once all that f saw or did is durable.
@@ -191,6 +223,10 @@ func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
 
 // Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.
 func (h *Host) Attach(ctx context.Context, conn transport.Link) error {
+	if h.Locked() {
+		go h.askPhone(conn)
+		return nil
+	}
 	c, err := h.awaitCore(ctx)
 	if err == nil {
 		go c.serve(conn)
@@ -198,8 +234,13 @@ func (h *Host) Attach(ctx context.Context, conn transport.Link) error {
 	return err
 }
 
-// Identity is the server's key, and what it knows of its site.
-func (h *Host) Identity() trust.Server { return h.folder.Identity.Server }
+// Identity is the server's key, and what it knows of its site. It has no secret while the server is locked.
+func (h *Host) Identity() trust.Server {
+	if h.Locked() {
+		return h.folder.Public.Server
+	}
+	return h.folder.Identity.Server
+}
 
 // Folder is the server's data folder.
 func (h *Host) Folder() *folder.Server { return h.folder }

@@ -25,6 +25,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg.Addresses = *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
 	cfg.HandoverKey = h.folder.Identity.HandoverKey()
+	cfg.Dealer = h.dealer
 	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
@@ -105,6 +106,7 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 	var standing peer.Standing
 	answer := func(s *server.Server) {
 		standing = current.core.standing()
+		standing.KeyWithdrawn = !h.folder.KeyOnDisk()
 		if s.Roster().ServerRevoked(caller.Key) {
 			standing.Verdict = string(server.StandbyRevoked)
 		} else if caller.Standby {

@@ -58,9 +58,9 @@ func (h *Host) listen() error {
 		listener.Close()
 		return err
 	}
-	h.peers = peer.NewWatcher(peer.Config{
-		Identity: h.Identity(), URL: h.URL, Standing: h.standing, Standby: h.waiting.Load, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
-	})
+	if h.folder.Locked == nil {
+		h.useDisk()
+	}
 	h.web.server = &http.Server{
 		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug), ConnState: link.WatchHandshakes(leaves.NoteHandshake),
@@ -79,7 +79,7 @@ func (h *Host) leaves() (*kit.Leaves, error) {
 		}
 		hosts = append(hosts, u.Hostname())
 	}
-	leaves, err := h.folder.Identity.Leaves(hosts, h.believedTime)
+	leaves, err := h.folder.Public.Leaves(hosts, h.believedTime)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (h *Host) leaves() (*kit.Leaves, error) {
 // if there is one.
 func (h *Host) believedTime() time.Time {
 	latest := time.UnixMilli(h.Now().Wall).Unix()
-	if latest < h.Identity().Founded {
+	if latest < h.Identity().Founded && !h.Locked() {
 		for _, it := range runstore.Open(h.store).Items() {
 			latest = max(latest, it.Time)
 		}
@@ -110,7 +110,8 @@ func (h *Host) believedTime() time.Time {
 func (h *Host) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+link.Path, h.acceptLink)
-	mux.Handle("POST "+peer.Path, h.peers)
+	mux.HandleFunc("POST "+peer.Path, h.answerPeer)
+	mux.Handle("POST "+peer.KeyPath, peer.KeyHandler(h.giveKey))
 	if h.cfg.Mount != nil {
 		mux.Handle("/", h.cfg.Mount(h))
 	}
@@ -121,6 +122,12 @@ func (h *Host) acceptLink(w http.ResponseWriter, r *http.Request) {
 	if !h.web.limit.hasRoomForPhones() {
 		w.Header().Set("Connection", "close")
 		http.Error(w, h.web.limit.advice(), http.StatusServiceUnavailable)
+		return
+	}
+	if h.Locked() {
+		if conn, err := link.Accept(w, r); err == nil {
+			h.askPhone(conn)
+		}
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), holdLinks)

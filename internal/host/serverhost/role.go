@@ -99,6 +99,9 @@ func (h *Host) currentRole() (current role, changed <-chan struct{}) {
 }
 
 func (h *Host) awaitRole(ctx context.Context, wanted func(role) bool) (role, error) {
+	if err := h.AwaitKey(ctx); err != nil {
+		return role{}, err
+	}
 	for {
 		current, changed := h.currentRole()
 		if wanted(current) {
@@ -154,6 +157,10 @@ type Role struct {
 	Revoked bool `json:"revoked,omitempty"`
 	// Standby is set while the server is one.
 	Standby *Standby `json:"standby,omitempty"`
+	// Locked is true while the server waits for the key to its disk.
+	Locked bool `json:"locked,omitempty"`
+	// KeyOnDisk is true while that key lies on the disk, because too few phones could give it back.
+	KeyOnDisk bool `json:"key_on_disk,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
 	Stopped bool `json:"stopped,omitempty"`
 	// Following is the address of the server that a spare copies.
@@ -182,8 +189,11 @@ type Copy struct {
 
 // Role says what part the server is playing now.
 func (h *Host) Role() Role {
+	if h.Locked() {
+		return h.lockedRole()
+	}
 	current, _ := h.currentRole()
-	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus()}
+	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus(), KeyOnDisk: h.folder.KeyOnDisk()}
 	if err := h.store.failure(); err != nil {
 		r.DiskError = err.Error()
 	}

@@ -17,8 +17,12 @@ import (
 )
 
 // WithRoster calls f with the roster and the site's time, whether the server leads or follows. It waits out a start or a
-// change of role. A standby's roster is empty.
+// change of role. The roster of a standby, or of a locked server, is empty.
 func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)) error {
+	if h.AwaitKey(ctx) != nil {
+		f(h.emptyRoster(), time.UnixMilli(h.Now().Wall))
+		return nil
+	}
 	current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} })
 	switch {
 	case current.core != nil:
@@ -32,8 +36,8 @@ func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)
 }
 
 // ReadRoster reads the roster of a server's folder, as it is now.
-func ReadRoster(dir string) (*roster.Roster, error) {
-	f, err := folder.ReadServer(dir)
+func ReadRoster(dir string, keys folder.KeySource) (*roster.Roster, error) {
+	f, err := folder.ReadServer(dir, keys)
 	if errors.Is(err, folder.ErrNoStore) {
 		return roster.Load(memstore.New(), trust.Key{}), nil
 	} else if err != nil {

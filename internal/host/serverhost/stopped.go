@@ -23,8 +23,8 @@ type Stopped struct {
 }
 
 // ReadStopped reads the folder as it is now.
-func ReadStopped(dir string) (*Stopped, error) {
-	f, err := folder.ReadServer(dir)
+func ReadStopped(dir string, keys folder.KeySource) (*Stopped, error) {
+	f, err := folder.ReadServer(dir, keys)
 	if err != nil {
 		return nil, err
 	}

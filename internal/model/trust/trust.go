@@ -30,6 +30,8 @@ const (
 	ForStretch     Purpose = "lifeboat 1 stretch\n"
 	ForPeerProof   Purpose = "lifeboat 1 peer proof\n"
 	ForHolding     Purpose = "lifeboat 1 holding\n"
+	ForCredential  Purpose = "lifeboat 1 unlock credential\n"
+	ForKeyRequest  Purpose = "lifeboat 1 key request\n"
 	ForHubSeed     Purpose = "lifeboat 1 hub seed\n"
 )
 

@@ -26,6 +26,7 @@ func TestAnOldDiskServesNoRecordToAnOlderTokenUntilAPhoneHasCome(t *testing.T) {
 
 	s.cfg = oldDisk
 	s.cfg.Listen = "127.0.0.1:0" // where no phone looks
+	s.cfg.Kit = s.kit            // so only this can unlock it
 	s.serve()
 	chart := request{path: "/api/v1/charts/patient/P-1?partial", role: token.Read}
 	s.expect(chart, http.StatusOK, nil) // a token that this run has made cannot have been revoked elsewhere
@@ -65,6 +66,7 @@ func TestWhatARevokedTokenWritesToAnOldDiskIsFlagged(t *testing.T) {
 
 	s.cfg = oldDisk
 	s.cfg.Listen = "127.0.0.1:0" // where no phone looks
+	s.cfg.Kit = s.kit            // so only this can unlock it
 	s.serve()
 	s.await("/api/v1/status", fields{"stamping": "true"})
 	s.secrets = old
@@ -88,6 +90,7 @@ func TestAListThatARevokedTokenBringsIsFlagged(t *testing.T) {
 	s.stop()
 	oldDisk := s.cfg
 	s.cfg.Listen = "127.0.0.1:0" // where no phone looks
+	s.cfg.Kit = s.kit            // so only this can unlock it
 	s.serve()
 	s.await("/api/v1/status", fields{"stamping": "true"})
 	for _, name := range []string{"phone-0", "phone-1", "phone-2"} { // so that it is not rebuilding

@@ -1197,7 +1197,7 @@ components:
       required: [state, events, role]
       properties:
         state: { type: string }
-        role: { type: object, additionalProperties: true, properties: { spare: { type: boolean } } }
+        role: { type: object, additionalProperties: true, properties: { spare: { type: boolean }, locked: { type: boolean }, key_on_disk: { type: boolean } } }
         site: { type: string }
         events: { type: integer }
         missing: { type: integer }

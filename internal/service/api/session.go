@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"lifeboat/internal/format/roster"
@@ -13,9 +14,16 @@ import (
 	"lifeboat/internal/storage/token"
 )
 
+// openWhileLocked is what a server answers before it has its key. It cannot yet tell which tokens its roster revokes, so
+// it lets in no request that could go on to read records once the key comes.
+var openWhileLocked = []string{"/status", "/session", "/health", "/metrics"}
+
 // require lets through only requests whose token has a role. It logs what operators change.
 func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := a.host.AwaitKey(r.Context()); err != nil && !slices.Contains(openWhileLocked, r.URL.Path) {
+			return reply.With(http.StatusServiceUnavailable, err)
+		}
 		metPhone := a.metPhone.Load() // first, or a phone could come between the two
 		who, err := a.authorise(w, r, token.Presented(r), role)
 		if err == nil && a.mustAwaitPhone(r, role, metPhone) {
@@ -36,8 +44,8 @@ func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 
 func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {
 	who, err := a.findToken(r.Context(), secret)
-	// A standby may wait for weeks, so a browser is asked for the kit and not told to try again.
-	if errors.Is(err, errNoRoster) && r.Header.Get("Authorization") == "" && a.host.Role().Standby != nil {
+	// A standby or a locked server may wait for weeks, so a browser is asked for the kit and not told to try again.
+	if errors.Is(err, errNoRoster) && r.Header.Get("Authorization") == "" && (a.host.Locked() || a.host.Role().Standby != nil) {
 		err = token.ErrUnknown
 	}
 	switch {
@@ -120,7 +128,7 @@ func (a *api) checkKit(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// matchKit fails unless the text is this site's kit. It keeps only the time at which one was last shown.
+// matchKit fails unless the text is this site's kit, which unlocks the server if need be. It keeps only the time at which one was last shown.
 func (a *api) matchKit(text string) (*kit.Kit, error) {
 	k, err := kit.Parse([]byte(text))
 	if err != nil {
@@ -128,6 +136,9 @@ func (a *api) matchKit(text string) (*kit.Kit, error) {
 	}
 	if err := k.Matches(a.host.Identity()); err != nil {
 		return nil, reply.With(http.StatusForbidden, err)
+	}
+	if err := a.host.Unlock(k.Dealer().Secret.KeyOf(a.host.Identity().Cert.Key), "the kit"); err != nil {
+		return nil, err
 	}
 	return k, folder.NoteKitChecked(a.host.Dir(), time.UnixMilli(a.host.Now().Wall))
 }

@@ -37,9 +37,10 @@ var errNotJoined = errors.New("this phone has not joined a site")
 
 // Config is what the app needs from where it runs.
 type Config struct {
-	Store  store.Store // the engine's
-	Cache  store.Store // for what can be made again; it must keep all of one sync or none of it
-	Erased func() bool // if set, reports that Store is gone for good
+	Store  store.Store  // the engine's
+	Cache  store.Store  // for what can be made again; it must keep all of one sync or none of it
+	Erased func() bool  // if set, reports that Store is gone for good
+	Shred  func() error // if set, destroys the keys of all that has been deleted from both stores
 	Dial   transport.Dialer
 	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address

@@ -53,7 +53,11 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 	case "servers":
 		return json.Marshal(a.servers())
 	case "rescue":
-		return json.Marshal(a.rescue())
+		file, err := a.rescue()
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(file)
 	case "handoverFile":
 		return call(argument, a.handoverFile)
 	case "find":

@@ -65,6 +65,9 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	engine := a.host.Status()
 	if engine.Self.Revoked {
 		erased := a.eraseCharts()
+		if a.cfg.Shred != nil {
+			_ = a.cfg.Shred() // it is tried again at the next call
+		}
 		return a.status(), erased, nil
 	}
 	a.chartsErased = false

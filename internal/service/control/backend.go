@@ -39,6 +39,8 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	mux := http.NewServeMux()
 	h := handlers{dir, backend, cases.NewIndex(backend)}
 	roleCommand.handle(mux, h.role)
+	keyCommand.handle(mux, h.key)
+	unlockCommand.handle(mux, h.unlock)
 	statusCommand.handle(mux, h.status)
 	checkpointCommand.handle(mux, h.checkpoint)
 	coverageCommand.handle(mux, h.coverage)

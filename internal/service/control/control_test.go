@@ -70,7 +70,7 @@ func TestFullDiskIsAStateAndClaimsNothing(t *testing.T) {
 	blank, err := folder.OpenServer(dir, k, diskstore.Options{})
 	check(t, err)
 	check(t, blank.Close())
-	stopped, err := serverhost.ReadStopped(dir)
+	stopped, err := serverhost.ReadStopped(dir, nil)
 	check(t, err)
 	defer stopped.Close()
 	status, err := handlers{backend: fullDisk{stopped}}.status(t.Context(), struct{}{})

@@ -17,7 +17,6 @@ import (
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/handover"
-	"lifeboat/internal/storage/folder"
 )
 
 const (
@@ -56,7 +55,7 @@ func (h handlers) receive(w http.ResponseWriter, r *http.Request) {
 func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, key []byte) (Received, error) {
 	file = io.LimitReader(file, largestHandover)
 	defer io.Copy(io.Discard, file) //nolint:errcheck // a caller that is still sending would see a broken connection, and not the refusal
-	id, err := folder.LoadIdentity(dir)
+	id, err := identityOf(ctx, dir, backend)
 	if err != nil {
 		return Received{}, err
 	}

@@ -66,7 +66,13 @@ func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 	})
 	status.Role = backend.Role()
 	status.Rehearsals = rehearsalsOf(backend)
-	if errors.Is(err, serverhost.ErrStandby) {
+	locked := errors.Is(err, serverhost.ErrLocked)
+	if locked && status.Role.Standby == nil { // like a blank server, it has nothing to show until a phone comes
+		status.State = server.Rebuilding
+		status.Unheard = []string{}
+		return status, nil
+	}
+	if locked || errors.Is(err, serverhost.ErrStandby) {
 		status.State = Standby
 		status.Unheard = []string{}
 		return status, nil

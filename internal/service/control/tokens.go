@@ -10,6 +10,9 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store/memstore"
 	"lifeboat/internal/storage/token"
 )
 
@@ -36,7 +39,7 @@ func (h handlers) tokens(ctx context.Context, _ struct{}) (Tokens, error) {
 	if host, running := h.backend.(*serverhost.Host); running {
 		return TokensOf(ctx, host)
 	}
-	return TokensOnDisk(h.dir)
+	return TokensOnDisk(h.dir, nil)
 }
 
 // TokensOf is Client.Tokens for a server in this process.
@@ -50,15 +53,20 @@ func TokensOf(ctx context.Context, host *serverhost.Host) (all Tokens, err error
 	return all, err
 }
 
-// TokensOnDisk is Client.Tokens for a folder whose server is not running.
-func TokensOnDisk(dir string) (Tokens, error) {
+// TokensOnDisk is Client.Tokens for a folder whose server is not running. Without the folder's key, it gives only the
+// tokens that were made there, and says that the server is locked.
+func TokensOnDisk(dir string, keys folder.KeySource) (Tokens, error) {
 	local, errFiles := token.In(dir).All()
-	r, errRoster := serverhost.ReadRoster(dir)
+	r, errRoster := serverhost.ReadRoster(dir, keys)
+	locked := errors.Is(errRoster, folder.ErrKeyNeeded)
+	if locked {
+		r, errRoster = roster.Load(memstore.New(), trust.Key{}), nil
+	}
 	if err := errors.Join(errFiles, errRoster); err != nil {
 		return Tokens{}, err
 	}
 	all := tokensBy(r, local, time.Now())
-	all.Role.Stopped = true
+	all.Role = serverhost.Role{Stopped: true, Locked: locked}
 	return all, nil
 }
 

@@ -8,17 +8,19 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue/bundle"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
 )
 
-// Read merges one or more phones, each given as its folder or as a bundle's file.
-func Read(paths []string) (*History, error) {
+// Read merges one or more phones, each given as its folder or as its rescue file. The kit's dealer may be nil.
+func Read(paths []string, kit *unlock.Dealer) (*History, error) {
+	consent := gatherConsent(paths, kit)
 	var pool Pool
 	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
 	for _, path := range paths {
-		b, err := readPhone(path)
+		b, err := readPhone(path, consent)
 		if err == nil && b.Site == (trust.Key{}) {
 			nameless = append(nameless, b)
 		} else if err == nil {
@@ -37,18 +39,18 @@ func Read(paths []string) (*History, error) {
 	return pool.Merge()
 }
 
-func readPhone(path string) (bundle.Bundle, error) {
+func readPhone(path string, consent consent) (bundle.Bundle, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		file, err := os.ReadFile(path)
 		if err != nil {
 			return bundle.Bundle{}, err
 		}
-		return bundle.Parse(file)
+		return consent.open(file)
 	}
 	if !folder.IsPhone(path) {
 		return bundle.Bundle{}, errors.New("it is not a phone's folder")
 	}
-	st, err := folder.ReadStore(path)
+	st, err := folder.ReadStore(path, nil)
 	if err != nil {
 		return bundle.Bundle{}, err
 	}

@@ -31,8 +31,8 @@ func ReadCheckpoint(path string) (checkpoint.Checkpoint, error) {
 }
 
 // NewestCheckpoint is the newest on a server's or a phone's disk, leaving out any of a revoked server.
-func NewestCheckpoint(dir string) (checkpoint.Checkpoint, error) {
-	st, err := folder.ReadStore(dir)
+func NewestCheckpoint(dir string, keys folder.KeySource) (checkpoint.Checkpoint, error) {
+	st, err := folder.ReadStore(dir, keys)
 	if err != nil {
 		return checkpoint.Checkpoint{}, err
 	}

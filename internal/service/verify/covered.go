@@ -40,8 +40,8 @@ func (m *Match) fault(format string, args ...any) {
 
 // FolderAgainst works out a checkpoint's fingerprint from the sealed runs of a server's or a phone's folder.
 // It takes nothing from the cache of decoded pages.
-func FolderAgainst(dir string, c checkpoint.Checkpoint) (Match, error) {
-	st, err := folder.ReadStore(dir)
+func FolderAgainst(dir string, keys folder.KeySource, c checkpoint.Checkpoint) (Match, error) {
+	st, err := folder.ReadStore(dir, keys)
 	if err != nil {
 		return Match{}, err
 	}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"io/fs"
 	"os"
 	"strings"
 	"testing"
@@ -13,7 +14,8 @@ import (
 func TestEmptyDecodedPagesAndFileManagersFilesAreNotDamage(t *testing.T) {
 	dir := t.TempDir()
 	err := os.CopyFS(dir, fstest.MapFS{
-		".DS_Store": {Data: []byte("x")}, "._a.sheet2": {Data: []byte("x")}, "Thumbs.db": {Data: []byte("x")},
+		".encrypted": {Mode: fs.ModeDir},
+		".DS_Store":  {Data: []byte("x")}, "._a.sheet2": {Data: []byte("x")}, "Thumbs.db": {Data: []byte("x")},
 		"older.sheet1": {Data: []byte("x")}, "empty.sheet2": {}, "garbled.sheet2": {Data: bytes.Repeat([]byte("not a sheet"), 9)},
 	})
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store"
 )
 
@@ -25,17 +26,25 @@ type Report struct {
 	Entries int      `json:"entries"` // that those runs name
 	Shares  int      `json:"shares"`  // sound ones, each under a server's signature
 	Damage  []string `json:"damage"`
+	// Locked is true of a server's folder whose key was not given. Only the checksums of its records were checked.
+	Locked bool `json:"locked,omitempty"`
 	// Checkpoint is set if one was given.
 	Checkpoint *Match `json:"checkpoint,omitempty"`
 }
 
 // Folder checks a server's or a phone's folder. An error means that it could not be checked.
-func Folder(dir string) (Report, error) {
-	st, err := folder.ReadStore(dir)
-	if errors.Is(err, folder.ErrNoStore) && folder.NeverServed(dir) {
-		_, err = folder.LoadIdentity(dir)
-		return Report{Damage: []string{}}, err
-	} else if err != nil {
+func Folder(dir string, keys folder.KeySource) (Report, error) {
+	st, err := folder.ReadStore(dir, keys)
+	switch {
+	case errors.Is(err, folder.ErrNoStore) && folder.NeverServed(dir):
+		return Report{Damage: []string{}}, nil
+	case errors.Is(err, folder.ErrKeyNeeded):
+		damage, err := folder.ChecksumFaults(dir)
+		return Report{Locked: true, Damage: append([]string{}, damage...)}, err
+	case errors.Is(err, folder.ErrNoSite), errors.Is(err, kit.ErrIdentityDamaged), errors.Is(err, folder.ErrNoKey):
+		damage, _ := folder.ChecksumFaults(dir) // the store may be gone too
+		return Report{Damage: append(damage, fmt.Sprintf("no seal can be checked without the identity: %v", err))}, nil
+	case err != nil:
 		return Report{}, err
 	}
 	defer st.Close()
@@ -47,7 +56,9 @@ func Folder(dir string) (Report, error) {
 		return Report{}, err
 	}
 	report := Store(st, site)
-	if id, err := folder.LoadIdentity(dir); err == nil {
+	if folder.IsPhone(dir) {
+		report.Damage = append(report.Damage, folder.KeyFilesOf(dir).Damage()...)
+	} else if id, err := folder.UnlockIdentity(dir, keys); err == nil {
 		report.Damage = append(report.Damage, decodedPages(folder.ReadFileCache(dir, id))...)
 	}
 	return report, nil

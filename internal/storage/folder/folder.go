@@ -2,6 +2,10 @@
 //
 //	server:  identity  store/  shelf/  new (until the site's first term)  control (while it runs)
 //	phone:   phone/  port
+//
+// Its invariants:
+//  1. Every record is encrypted before it is written, under a key that is durable or can be derived again.
+//  2. A wrong or missing key is an error, and is never taken for damage, which would be cleared away.
 package folder
 
 import (
@@ -11,7 +15,6 @@ import (
 	"path/filepath"
 
 	"lifeboat/internal/storage/durable"
-	"lifeboat/internal/storage/store/diskstore"
 )
 
 const (
@@ -31,20 +34,6 @@ func IsPhone(dir string) bool { return exists(dir, phoneDir) && !exists(dir, ide
 func exists(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))
 	return err == nil
-}
-
-// OpenPhone opens a phone's store, and makes an empty one if there is none.
-func OpenPhone(dir string, options diskstore.Options) (*diskstore.Store, error) {
-	if IsServer(dir) {
-		return nil, fmt.Errorf("%s is a server's folder; a phone needs a folder of its own", dir)
-	}
-	st, err := diskstore.Open(filepath.Join(dir, phoneDir), options)
-	return st, explainLock(err, dir, "phone")
-}
-
-// ErasePhone deletes the store of a phone that has retired, with its key.
-func ErasePhone(dir string) error {
-	return errors.Join(os.RemoveAll(filepath.Join(dir, phoneDir)), os.RemoveAll(filepath.Join(dir, portFile)))
 }
 
 func explainLock(err error, dir, owner string) error {

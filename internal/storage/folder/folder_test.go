@@ -93,7 +93,7 @@ func TestReadingAFolderLeavesItsOwnersDraftsAlone(t *testing.T) {
 	defer must(OpenServer(dir, nil, diskstore.Options{})).Close()
 	draft := must(os.CreateTemp(filepath.Join(dir, fileCacheDir, ".drafts"), ""))
 	defer draft.Close()
-	defer must(ReadServer(dir)).Close()
+	defer must(ReadServer(dir, nil)).Close()
 	if _, err := os.Stat(draft.Name()); err != nil {
 		t.Error(err)
 	}

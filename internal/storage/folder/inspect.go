@@ -15,17 +15,38 @@ var ErrNoStore = errors.New("has no store")
 
 // ReadStore opens the store of a server's or a phone's folder as it is now, and changes nothing.
 // The folder's owner may be running.
-func ReadStore(dir string) (*diskstore.Store, error) {
-	name := storeDir
+func ReadStore(dir string, source KeySource) (*Store, error) {
 	switch {
 	case IsPhone(dir):
-		name = phoneDir
+		return OpenPhone(dir, diskstore.Options{ReadOnly: true})
 	case !IsServer(dir):
 		return nil, fmt.Errorf("%s is neither a server's folder nor a phone's", dir)
-	case !exists(dir, storeDir):
+	}
+	s, err := ReadServer(dir, source)
+	if err != nil {
+		return nil, err
+	}
+	return s.Store, nil
+}
+
+// readFiles opens a folder's store for reading, beneath its encryption.
+func readFiles(dir string) (*diskstore.Store, error) {
+	name := storeDir
+	if IsPhone(dir) {
+		name = phoneDir
+	} else if !exists(dir, storeDir) {
 		return nil, fmt.Errorf("%s %w", dir, ErrNoStore)
 	}
 	return diskstore.Open(filepath.Join(dir, name), diskstore.Options{ReadOnly: true})
+}
+
+// ChecksumFaults checks the checksum of every record in a folder. That needs no key.
+func ChecksumFaults(dir string) ([]string, error) {
+	beneath, err := readFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	return beneath.Damage(), beneath.Close()
 }
 
 // ReadFileCache opens the file cache of a server's folder for reading.

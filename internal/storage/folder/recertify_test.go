@@ -18,7 +18,7 @@ func TestTheKitRenewsAnOldIntermediate(t *testing.T) {
 	if err := folder.Init(dir, k); err != nil {
 		t.Fatal(err)
 	}
-	made, _ := folder.LoadIdentity(dir)
+	made, _ := folder.UnlockIdentity(dir, nil)
 	old := *made
 	old.Issuer = []byte("of an earlier release")
 	if err := old.Save(filepath.Join(dir, "identity")); err != nil {
@@ -29,7 +29,7 @@ func TestTheKitRenewsAnOldIntermediate(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer opened.Close()
-	renewed, _ := folder.LoadIdentity(dir)
+	renewed, _ := folder.UnlockIdentity(dir, nil)
 	if !bytes.Equal(renewed.Issuer, made.Issuer) || renewed.Server.Cert != made.Server.Cert {
 		t.Error("the server has its old intermediate, or is no longer the same server")
 	}

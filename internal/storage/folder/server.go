@@ -5,10 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/diskstore"
@@ -22,10 +23,18 @@ const spoolBytes = 64 << 20
 
 // A Server is a server's open folder.
 type Server struct {
-	Dir       string
+	Dir string
+	// Public is the identity without its secrets.
+	Public *kit.Identity
+	// Locked is set if the folder was opened without its key. The next three are then nil until Unlock.
+	Locked    *kit.Locked
 	Identity  *kit.Identity
-	Store     *diskstore.Store
+	Store     *Store
 	FileCache *diskstore.Spool
+
+	beneath   *diskstore.Store
+	throttle  func(bytes int)
+	keyOnDisk atomic.Bool
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -63,12 +72,15 @@ func Init(dir string, k *kit.Kit) error {
 	if err := durable.WriteFile(filepath.Join(dir, newSiteFile), []byte(notServedYet+mark)); err != nil {
 		return err
 	}
-	_, err = newIdentity(dir, k)
-	return err
+	id, err := k.NewIdentity(rand.Reader)
+	if err != nil {
+		return err
+	}
+	return id.Save(filepath.Join(dir, identityFile))
 }
 
-// OpenServer opens a server's folder. If k is given it must be the site's kit, and it makes a replacement
-// server of a folder that has no sound identity.
+// OpenServer opens a server's folder. If k is given it must be the site's kit. It then unlocks the folder, and makes a
+// replacement server of one that has no sound identity.
 func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, error) {
 	switch {
 	case IsPhone(dir):
@@ -76,77 +88,115 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	case k == nil && !IsServer(dir):
 		return nil, fmt.Errorf("%s %w", dir, ErrNoSite)
 	}
-	st, err := diskstore.Open(filepath.Join(dir, storeDir), options)
+	beneath, err := openFiles(filepath.Join(dir, storeDir), options)
 	if err != nil {
 		return nil, explainLock(err, dir, "server")
 	}
-	s := &Server{Dir: dir, Store: st}
-	var fileCache *diskstore.FileCache
-	s.Identity, err = identity(dir, k)
-	if err == nil {
-		fileCache, err = diskstore.OpenFileCache(filepath.Join(dir, fileCacheDir), s.Identity.DiskKey())
+	s := &Server{Dir: dir, beneath: beneath, throttle: options.Throttle}
+	if err := s.identify(k); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
-	if err != nil {
-		st.Close()
-		return nil, err
-	}
-	fileCache.Throttle = options.Throttle
-	s.FileCache = diskstore.NewSpool(fileCache, spoolBytes)
 	return s, nil
 }
 
-// ReadServer opens a server's folder as it is now, and takes no lock. It changes no file.
-func ReadServer(dir string) (*Server, error) {
-	id, err := LoadIdentity(dir)
-	if err != nil {
-		return nil, err
+// identify reads or makes the folder's identity, and opens the records if it has their key.
+func (s *Server) identify(k *kit.Kit) error {
+	id, locked, err := readIdentity(s.Dir)
+	if k != nil && (errors.Is(err, ErrNoSite) || errors.Is(err, kit.ErrIdentityDamaged)) {
+		return s.replaceIdentity(k)
+	} else if err != nil {
+		return err
 	}
-	st, err := ReadStore(dir)
-	fileCache := diskstore.ReadFileCache(filepath.Join(dir, fileCacheDir), id.DiskKey())
-	return &Server{Dir: dir, Identity: id, Store: st, FileCache: diskstore.NewSpool(fileCache, spoolBytes)}, err
-}
-
-// LoadIdentity reads the identity of the server whose folder is dir.
-func LoadIdentity(dir string) (*kit.Identity, error) {
-	id, err := kit.LoadIdentity(filepath.Join(dir, identityFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s %w", dir, ErrNoSite)
-	}
-	return id, err
-}
-
-func identity(dir string, k *kit.Kit) (*kit.Identity, error) {
-	id, err := LoadIdentity(dir)
+	s.Public = id.WithoutSecrets()
+	s.keyOnDisk.Store(locked == nil)
 	switch {
+	case k == nil && locked != nil:
+		s.Locked = locked
+		return nil
 	case k == nil:
-		return id, err
-	case err == nil:
-		if err := k.Matches(id.Server); err != nil {
-			return nil, fmt.Errorf("%w; if the kit is the right one, give it an empty folder", err)
-		}
-		return id, recertify(dir, id, k)
-	case errors.Is(err, ErrNoSite), errors.Is(err, kit.ErrIdentityDamaged):
-		return newIdentity(dir, k)
+		return s.openRecords(id)
 	}
-	return nil, err
+	if err := k.Matches(id.Server); err != nil {
+		return fmt.Errorf("%w; if the kit is the right one, give it an empty folder", err)
+	}
+	if id, err = UnlockIdentity(s.Dir, KeyFromKit(k)); err != nil {
+		return err
+	}
+	if err := s.openRecords(id); err != nil {
+		return err
+	}
+	return s.recertify(k)
+}
+
+// replaceIdentity saves a new identity, but only once the kit has proved to be the one that opens any records that are there.
+func (s *Server) replaceIdentity(k *kit.Kit) error {
+	id, err := k.NewIdentity(rand.Reader)
+	if err != nil {
+		return err
+	}
+	s.Public = id.WithoutSecrets()
+	if err := s.openRecords(id); err != nil {
+		return err
+	}
+	return s.RestoreKey()
 }
 
 // recertify replaces a TLS intermediate that an earlier release made without name constraints. Only the kit can.
-func recertify(dir string, id *kit.Identity, k *kit.Kit) error {
-	old := id.Issuer
-	if err := k.Certify(id); err != nil || bytes.Equal(old, id.Issuer) {
+func (s *Server) recertify(k *kit.Kit) error {
+	if err := k.Certify(s.Identity); err != nil || bytes.Equal(s.Public.Issuer, s.Identity.Issuer) {
 		return err
 	}
-	return id.Save(filepath.Join(dir, identityFile))
+	s.Public = s.Identity.WithoutSecrets()
+	if s.KeyOnDisk() {
+		return s.RestoreKey()
+	}
+	return s.WithdrawKey()
 }
 
-func newIdentity(dir string, k *kit.Kit) (*kit.Identity, error) {
-	id, err := k.NewIdentity(rand.Reader)
+// Unlock opens the records of a locked folder. A key that fails with kit.ErrWrongKey changes nothing.
+func (s *Server) Unlock(key unlock.Key) error {
+	id, err := s.Locked.Unlock(key)
+	if err != nil {
+		return err
+	}
+	return s.openRecords(id)
+}
+
+func (s *Server) openRecords(id *kit.Identity) error {
+	st, err := decrypt(s.beneath, id.DiskKey())
+	if err != nil {
+		return fmt.Errorf("%s belongs to another site, as %w; if the kit is the right one, give it an empty folder", s.Dir, err)
+	}
+	fileCache, err := diskstore.OpenFileCache(filepath.Join(s.Dir, fileCacheDir), id.DiskKey())
+	if err != nil {
+		return err
+	}
+	fileCache.Throttle = s.throttle
+	s.Identity, s.Store, s.FileCache = id, st, diskstore.NewSpool(fileCache, spoolBytes)
+	st.startUpgrade(s.beneath)
+	return nil
+}
+
+// ReadServer opens a server's folder as it is now, and takes no lock. It changes no file.
+func ReadServer(dir string, source KeySource) (*Server, error) {
+	id, err := UnlockIdentity(dir, source)
 	if err != nil {
 		return nil, err
 	}
-	return id, id.Save(filepath.Join(dir, identityFile))
+	beneath, err := readFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	st, err := decrypt(beneath, id.DiskKey())
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), beneath.Close())
+	}
+	fileCache := diskstore.NewSpool(ReadFileCache(dir, id), spoolBytes)
+	return &Server{Dir: dir, Public: id.WithoutSecrets(), Identity: id, Store: st, FileCache: fileCache}, nil
 }
+
+// Blank reports whether the store has no record. That needs no key.
+func (s *Server) Blank() bool { return len(s.beneath.List()) == 0 }
 
 // New reports whether the folder was made by Init, and has yet to open the site's first term.
 func (s *Server) New() bool { return NeverServed(s.Dir) }
@@ -161,6 +211,9 @@ func (s *Server) Founded() error {
 
 // Close syncs the store, and lets another process have the folder.
 func (s *Server) Close() error {
+	if s.Store == nil {
+		return s.beneath.Close()
+	}
 	s.FileCache.Flush()
 	return s.Store.Close()
 }

@@ -37,7 +37,7 @@ func MakeStandby(dir string, k *kit.Kit, standby Standby) error {
 	if err != nil {
 		return err
 	}
-	if len(f.Store.List()) > 0 {
+	if !f.Blank() {
 		err = fmt.Errorf("%s has been used as a server, and holds records; a standby needs an empty folder", dir)
 	} else {
 		err = SaveStandby(dir, standby)

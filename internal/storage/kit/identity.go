@@ -35,7 +35,7 @@ func (k *Kit) NewIdentity(random io.Reader) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{Server: server, CopyKey: [32]byte(k.derive("copy key"))}
+	id := &Identity{Server: server, CopyKey: k.copyKey()}
 	for _, seed := range [][]byte{id.IssuerSeed[:], id.LeafSeed[:]} {
 		if _, err := io.ReadFull(random, seed); err != nil {
 			return nil, err
@@ -43,6 +43,8 @@ func (k *Kit) NewIdentity(random io.Reader) (*Identity, error) {
 	}
 	return id, k.Certify(id)
 }
+
+func (k *Kit) copyKey() [32]byte { return [32]byte(k.derive("copy key")) }
 
 // Certify gives a server of the site its TLS certificates. Its keys stay as they are, so this can be done again.
 func (k *Kit) Certify(id *Identity) error {
@@ -64,22 +66,30 @@ func (id *Identity) AuthorityPEM() []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: id.Authority})
 }
 
-// Save writes the identity durably, for its owner's eyes only.
-func (id *Identity) Save(path string) error {
-	body := must(cbor.Marshal(id))
-	return durable.WriteFile(path, fmt.Appendf(nil, "%s%s%s", identityMagic, checksum(body), body))
+// Save writes the identity durably, with its secrets unencrypted.
+func (id *Identity) Save(path string) error { return saveChecked(path, identityMagic, id) }
+
+// LoadIdentity reads what either Save wrote. If the identity is locked, that is given too, and id has no secrets.
+// A missing file gives fs.ErrNotExist.
+func LoadIdentity(path string) (id *Identity, locked *Locked, err error) {
+	data, err := os.ReadFile(path)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case parseChecked(data, identityMagic, &id) && id != nil:
+		return id, nil, nil
+	case parseChecked(data, lockedMagic, &locked) && locked != nil && locked.Clear != nil:
+		return locked.Clear, locked, nil
+	}
+	return nil, nil, fmt.Errorf("%s: %w", path, ErrIdentityDamaged)
 }
 
-// LoadIdentity reads what Save wrote. A missing file gives fs.ErrNotExist.
-func LoadIdentity(path string) (*Identity, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	id := new(Identity)
-	data, ok := bytes.CutPrefix(data, []byte(identityMagic))
-	if !ok || len(data) < sumBytes || !bytes.HasPrefix(data, checksum(data[sumBytes:])) || cbor.Unmarshal(data[sumBytes:], id) != nil {
-		return nil, fmt.Errorf("%s: %w", path, ErrIdentityDamaged)
-	}
-	return id, nil
+func saveChecked(path, magic string, value any) error {
+	body := must(cbor.Marshal(value))
+	return durable.WriteFile(path, fmt.Appendf(nil, "%s%s%s", magic, checksum(body), body))
+}
+
+func parseChecked(data []byte, magic string, into any) bool {
+	data, ok := bytes.CutPrefix(data, []byte(magic))
+	return ok && len(data) >= sumBytes && bytes.HasPrefix(data, checksum(data[sumBytes:])) && cbor.Unmarshal(data[sumBytes:], into) == nil
 }

@@ -164,7 +164,7 @@ func TestIdentityKeepsNoRootSecretAndNoticesDamage(t *testing.T) {
 	if err := id.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := kit.LoadIdentity(path); err != nil || !reflect.DeepEqual(got, id) || !got.Server.Cert.From(k.Site()) {
+	if got, _, err := kit.LoadIdentity(path); err != nil || !reflect.DeepEqual(got, id) || !got.Server.Cert.From(k.Site()) {
 		t.Fatalf("got %v, %v", got, err)
 	}
 	if k.Matches(id.Server) != nil || !errors.Is(newKit(t, 2).Matches(id.Server), kit.ErrWrongSite) {
@@ -179,7 +179,7 @@ func TestIdentityKeepsNoRootSecretAndNoticesDamage(t *testing.T) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := kit.LoadIdentity(path); !errors.Is(err, kit.ErrIdentityDamaged) {
+		if _, _, err := kit.LoadIdentity(path); !errors.Is(err, kit.ErrIdentityDamaged) {
 			t.Fatalf("flip at %d: %v", i, err)
 		}
 		data[i] ^= 4

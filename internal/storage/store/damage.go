@@ -16,9 +16,12 @@ const (
 // for the record. Whoever can check them in parts salvages what it can, and then deletes them.
 func KeepRemains(st Store, key string, damaged []byte) {
 	if _, already := RemainsOf(key); !already && len(damaged) >= leastRemains && len(key) < math.MaxUint8 {
-		st.Put(remainsPrefix+key, damaged)
+		st.Put(RemainsKey(key), damaged)
 	}
 }
+
+// RemainsKey is where the remains of a damaged record are kept.
+func RemainsKey(key string) string { return remainsPrefix + key }
 
 // RemainsOf is the key of the damaged record whose remains are under a key, if any are.
 func RemainsOf(key string) (string, bool) { return strings.CutPrefix(key, remainsPrefix) }

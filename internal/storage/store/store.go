@@ -14,7 +14,7 @@ var (
 	ErrUnreadable = errors.New("the record cannot be read just now")
 )
 
-// A Store keeps values under keys of up to 255 arbitrary bytes. Every method is safe for concurrent use,
+// A Store keeps values under keys of up to 254 arbitrary bytes. Every method is safe for concurrent use,
 // and none waits for a Sync that is under way. Values are never changed after Put or Get, by either side.
 type Store interface {
 	// Get returns exactly what was last put, or an error. It never returns damaged bytes.
@@ -40,8 +40,8 @@ type Purger interface {
 	Purge()
 }
 
-// Overhead is the most that a store may use on disk for a record, beyond its key and value.
-const Overhead = 24
+// Overhead is the most that a store may use on disk for a record, beyond its key and value: 24 bytes in the log, and 42 for encryption.
+const Overhead = 24 + 42
 
 // A FileCache keeps large files that can be recomputed. Nothing in it need survive a crash, and it checks
 // nothing: its reader does. Every method is safe for concurrent use. Names are safe as file names.

@@ -165,7 +165,11 @@ function rescueScreen({ name }) {
   };
   const draw = () => [
     h("p", {}, "Only for when the server and every copy of the kit are lost, and only with the operator beside you."),
-    h("p", { class: "problem" }, "Anyone who gets the file can read every record on this phone. Delete it afterwards."),
+    h(
+      "p",
+      { class: "problem" },
+      "The file has every record on this phone. Whoever gathers the files of a few phones can read them. Delete it afterwards.",
+    ),
     button("Save rescue file", save, "wide"),
   ];
   return { title: "Rescue", draw };

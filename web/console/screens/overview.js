@@ -151,6 +151,9 @@ function problems(status) {
     ...newServerNotices(status),
     status.thin?.warning,
     ...(status.role.warnings ?? []),
+    status.role.key_on_disk &&
+      status.events > 0 &&
+      "A thief could read this server, because its key stays on its disk until three phones have connected.",
     status.role.disk_error && `${headings.diskFailed}: ${status.role.disk_error}`,
     status.damage.length > 0 && `${headings.damage}, and is fetched again: ${some(status.damage, 2)}`,
     status.for_review > 0 && [

@@ -68,7 +68,7 @@ type Handset struct {
 	notice wake.Signal
 
 	mu     sync.Mutex // guards all below
-	store  *diskstore.Store
+	store  *folder.Store
 	engine *phone.Phone
 	host   *phonehost.Host // nil while it is off
 	awake  bool
@@ -141,12 +141,12 @@ func (h *Handset) report(out phone.Output) {
 }
 
 // CutPower turns the phone off, and loses what it had not synced.
-func (h *Handset) CutPower() error { return h.stop((*diskstore.Store).CutPower) }
+func (h *Handset) CutPower() error { return h.stop((*folder.Store).CutPower) }
 
 // Close turns the phone off, and keeps everything.
-func (h *Handset) Close() error { return h.stop((*diskstore.Store).Close) }
+func (h *Handset) Close() error { return h.stop((*folder.Store).Close) }
 
-func (h *Handset) stop(leave func(*diskstore.Store) error) error {
+func (h *Handset) stop(leave func(*folder.Store) error) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.host == nil {

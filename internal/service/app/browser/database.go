@@ -12,8 +12,8 @@ import (
 )
 
 // The layout of a database. Keys are hexadecimal. A small record is in records, and is read at opening with all the
-// others; a large one has only its length there, and is read from large when it is wanted. Owners has one row,
-// which names the latest opening and then its latest commit.
+// others; a large one has only its length there, and is read from large when it is wanted. Owners has a row
+// which names the latest opening and then its latest commit, and the rows of the store's key.
 const (
 	layoutVersion = 1
 	records       = "records"
@@ -34,6 +34,8 @@ type database struct {
 	// found is the owner's row as it was read, if there was no room to replace it. The first commit takes the database
 	// over instead, unless another opening has written since.
 	found string
+	// newKey is a row for the store's key, which the next commit writes. It is undefined if there is none to write.
+	newKey js.Value
 }
 
 // openDatabase takes the database over, and returns the keys and values of records as two arrays.
@@ -102,6 +104,7 @@ func (d *database) commit(changes map[string]change) error {
 	})
 	if err == nil {
 		d.found = ""
+		d.newKey = js.Undefined()
 	}
 	return err
 }
@@ -127,20 +130,25 @@ func (d *database) request(tx js.Value, changes map[string]change) (err error) {
 			second.Call("delete", key)
 		}
 	}
+	for _, name := range keyRows {
+		if !d.newKey.IsUndefined() {
+			tx.Call("objectStore", owners).Call("put", d.newKey, name)
+		}
+	}
 	if noted {
 		tx.Call("objectStore", owners).Call("put", fmt.Sprint(d.owner, " ", d.commits), ownerKey)
 	}
 	return nil
 }
 
-// readLarge gives a large record, or undefined. While the database cannot be reached it waits, since nothing can be
+// readRow gives a row of a table, or undefined. While the database cannot be reached it waits, since nothing can be
 // written then either. Any other error says nothing about the record, and the engine asks for it again later.
-func (d *database) readLarge(key string) (record js.Value, err error) {
+func (d *database) readRow(table, key string) (record js.Value, err error) {
 	const retryEvery = 500 * time.Millisecond
 	for ; ; time.Sleep(retryEvery) {
 		err = d.use(func(db js.Value) (err error) {
 			defer catch(&err)
-			get := db.Call("transaction", large).Call("objectStore", large).Call("get", key)
+			get := db.Call("transaction", table).Call("objectStore", table).Call("get", key)
 			if err = await(signal{get, "success"}, signal{get, "error"}, signal{db, "close"}); err == nil {
 				record = get.Get("result")
 			}

@@ -48,6 +48,26 @@ func finish(tx js.Value) error {
 	return await(signal{tx, "complete"}, signal{tx, "abort"}, signal{tx.Get("db"), "close"})
 }
 
+// settle waits for a promise.
+func settle(promise js.Value) (result js.Value, err error) {
+	done := make(chan struct{})
+	fulfilled := js.FuncOf(func(_ js.Value, args []js.Value) any {
+		result = args[0]
+		close(done)
+		return nil
+	})
+	defer fulfilled.Release()
+	rejected := js.FuncOf(func(_ js.Value, args []js.Value) any {
+		err = js.Error{Value: args[0]}
+		close(done)
+		return nil
+	})
+	defer rejected.Release()
+	promise.Call("then", fulfilled, rejected)
+	<-done
+	return result, err
+}
+
 func failureOf(target js.Value) error {
 	if cause := target.Get("error"); cause.Truthy() {
 		return errors.New(cause.Call("toString").String())

@@ -90,7 +90,7 @@ func (s *Store) Get(key string) ([]byte, error) {
 	}
 	if array.IsUndefined() {
 		var err error
-		if array, err = s.db.readLarge(hex.EncodeToString([]byte(key))); err != nil {
+		if array, err = s.db.readRow(large, hex.EncodeToString([]byte(key))); err != nil {
 			return nil, err
 		}
 		if now, _ := s.find(key); now != r {

@@ -26,7 +26,7 @@ const (
 )
 
 // ErrNotBundle is returned for a file that is no bundle, or only part of one.
-var ErrNotBundle = errors.New("not a whole Lifeboat phone bundle of version 1 to 3")
+var ErrNotBundle = errors.New("not a whole Lifeboat rescue file, or one of a later release")
 
 // A Bundle is what one phone holds.
 type Bundle struct {
@@ -96,7 +96,7 @@ func Of(p *phone.Phone) Bundle {
 	return b
 }
 
-// Marshal returns the file: its magic line, a hash, and the bundle. It is not encrypted.
+// Marshal returns what a rescue file locks: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
 	body := pack.Encode(contents{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried})
 	sum := event.Digest(body)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 
+	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"lifeboat/internal/storage/store"
@@ -22,13 +23,14 @@ const (
 // A Store is a store.Store whose records each take 41 bytes more.
 type Store struct {
 	store.Store
-	aead cipher.AEAD
+	aead   cipher.AEAD
+	secret [32]byte
 }
 
 // New wraps a store.
 func New(inner store.Store, secret [32]byte) *Store {
 	aead, _ := chacha20poly1305.NewX(secret[:]) // fails only for a secret of another length
-	return &Store{Store: inner, aead: aead}
+	return &Store{Store: inner, aead: aead, secret: secret}
 }
 
 // Put implements store.Store.
@@ -45,12 +47,29 @@ func (s *Store) Get(key string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.open(key, sealed)
+}
+
+func (s *Store) open(key string, sealed []byte) ([]byte, error) {
 	if len(sealed) >= added && sealed[0] == version {
 		if value, err := s.aead.Open(nil, sealed[1:prefix], sealed[prefix:], []byte(key)); err == nil {
 			return value, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: it cannot be decrypted", store.ErrDamaged)
+}
+
+// salvage decrypts a damaged value without checking it, so that each damaged byte costs only itself. The result is for a
+// reader that checks it in parts, against a server's seal.
+func (s *Store) salvage(sealed []byte) []byte {
+	if len(sealed) < added {
+		return nil
+	}
+	stream, _ := chacha20.NewUnauthenticatedCipher(s.secret[:], sealed[1:prefix]) // fails only for other lengths
+	stream.SetCounter(1)                                                          // RFC 8439 uses block 0 for the key of the tag
+	value := make([]byte, len(sealed)-added)
+	stream.XORKeyStream(value, sealed[prefix:][:len(value)])
+	return value
 }
 
 // List implements store.Store.

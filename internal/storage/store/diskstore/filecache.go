@@ -62,7 +62,14 @@ func clearUnencrypted(dir string) error {
 }
 
 // ReadFileCache is for reading a file cache that may have an owner, or be on a read-only disk. It touches nothing.
-func ReadFileCache(dir string, key cryptfile.Key) *FileCache { return &FileCache{dir: dir, key: key} }
+// An unencrypted cache of an earlier release reads as empty.
+func ReadFileCache(dir string, key cryptfile.Key) *FileCache {
+	mark := filepath.Join(dir, encryptedMark)
+	if _, err := os.Stat(mark); err != nil {
+		dir = mark // a folder that does not exist
+	}
+	return &FileCache{dir: dir, key: key}
+}
 
 // Put implements store.FileCache.
 func (s *FileCache) Put(name string, write func(io.Writer) error) error {

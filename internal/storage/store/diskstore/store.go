@@ -27,7 +27,7 @@ type Options struct {
 	Whole bool
 	// Revertible, if it is set, picks the keys whose older value is better than none, should damage destroy the newest.
 	Revertible func(key string) bool
-	// Vital, if it is set, picks a few keys whose values, of up to 255 bytes, are given even if their part of the log is not.
+	// Vital, if it is set, picks a few keys whose values, of up to 511 bytes, are given even if their part of the log is not.
 	Vital func(key string) bool
 	// Spillable, if it is set, picks those of the vital keys that may be many. One that is deleted may come back at the next Open.
 	Spillable func(key string) bool

@@ -3,12 +3,17 @@ package diskstore
 import (
 	"hash/crc32"
 	"maps"
-	"math"
 )
 
 // vital is the newest durable value of each key that Options.Vital picks, unless it has been spilled. The manifest has a copy, so that such a value
 // outlives the part of the log that it is in.
 type vital map[string][]byte
+
+// The two lengths share two bytes: the top bit of the key's byte is the ninth bit of the value's length.
+const (
+	longestVitalKey   = 127
+	longestVitalValue = 511
+)
 
 // appendTo adds the values to the rest of a manifest, with a checksum that continues from that.
 func (v vital) appendTo(manifest []byte) []byte {
@@ -17,7 +22,7 @@ func (v vital) appendTo(manifest []byte) []byte {
 	}
 	manifest = order.AppendUint32(manifest, uint32(v.size()-8))
 	for key, value := range v {
-		manifest = append(append(append(manifest, byte(len(key)), byte(len(value))), key...), value...)
+		manifest = append(append(append(manifest, byte(len(key)|len(value)>>8<<7), byte(len(value))), key...), value...)
 	}
 	return order.AppendUint32(manifest, crc32.Checksum(manifest[4:], castagnoli))
 }
@@ -36,8 +41,8 @@ func (v vital) size() (bytes int64) {
 func vitalIn(manifest []byte, start int64) vital {
 	v := vital{}
 	for rest := sectionAt(manifest, start, 1); len(rest) >= 2; {
-		keyEnd := 2 + int(rest[0])
-		end := keyEnd + int(rest[1])
+		keyEnd := 2 + int(rest[0]&longestVitalKey)
+		end := keyEnd + int(rest[0]>>7)<<8 + int(rest[1])
 		if end > len(rest) {
 			return nil
 		}
@@ -56,7 +61,7 @@ func (x *index) noteVital(r record) {
 	if sum, spilled := x.spilledSums[r.key]; spilled && sum == crc32.Checksum(r.value, castagnoli) {
 		return // compaction has only moved it
 	}
-	if r.kind == kindPut && len(r.value) <= math.MaxUint8 {
+	if r.kind == kindPut && len(r.key) <= longestVitalKey && len(r.value) <= longestVitalValue {
 		x.vital[r.key] = append([]byte(nil), r.value...)
 	}
 }

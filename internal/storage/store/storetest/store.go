@@ -53,7 +53,7 @@ func Want(t testing.TB, st store.Store, key string, want []byte) {
 func anyKeyAndValue(t *testing.T, s Subject) {
 	r := rand.New(rand.NewPCG(1, 1))
 	values := map[string][]byte{
-		"": []byte("no key"), "empty": nil, "../\x00\xff/": {0}, strings.Repeat("k", 255): Bytes(r, 3<<20),
+		"": []byte("no key"), "empty": nil, "../\x00\xff/": {0}, strings.Repeat("k", 254): Bytes(r, 3<<20),
 	}
 	for key, value := range values {
 		s.Put(key, value)

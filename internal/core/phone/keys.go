@@ -1,0 +1,46 @@
+package phone
+
+import (
+	"errors"
+	"fmt"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/storage/store"
+)
+
+const keysKey = "pkeys"
+
+var errNoKeys = errors.New("that server is locked, and this phone has not been given the means to unlock it; it needs another phone, or the kit")
+
+// Keys is what a server has given this phone for unlocking servers and locking rescue files. It is nil if none has.
+func (p *Phone) Keys() *unlock.PhoneKeys { return KeysOf(p.store) }
+
+// KeysOf is Keys for a phone that is not running.
+func KeysOf(st store.Store) *unlock.PhoneKeys {
+	keys := new(unlock.PhoneKeys)
+	if pack.Load(st, keysKey, keys) != nil {
+		return nil // the next server gives them again
+	}
+	return keys
+}
+
+func (p *Phone) onKeys(m *wire.Keys) { p.store.Put(keysKey, pack.Record(m.Keys)) }
+
+// onAskKey gives a locked server the key to its disk, unless this phone knows that server to be revoked.
+func (p *Phone) onAskKey(m *wire.AskKey) error {
+	keys := p.Keys()
+	if keys == nil {
+		return errNoKeys
+	}
+	answer, err := keys.Secret.Answer(m.Request, p.id.Site, p.roster.ServerRevoked, p.cfg.Random)
+	switch {
+	case errors.Is(err, unlock.ErrRevoked):
+		return errServerRevoked
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	p.send(&wire.GiveKey{Answer: answer})
+	return nil
+}

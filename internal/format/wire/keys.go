@@ -1,0 +1,32 @@
+package wire
+
+import "lifeboat/internal/model/unlock"
+
+// Keys goes just before a Welcome, to a phone whose Proof shows that it lacks them. So they are on the phone's disk by
+// the time that its Report arrives.
+type Keys struct {
+	_    struct{} `cbor:",toarray"`
+	Keys unlock.PhoneKeys
+}
+
+// AskKey is a locked server's answer to a Hello. The Challenge follows once the server has its key.
+type AskKey struct {
+	_       struct{} `cbor:",toarray"`
+	Request unlock.Request
+}
+
+// GiveKey answers an AskKey.
+type GiveKey struct {
+	_      struct{} `cbor:",toarray"`
+	Answer []byte
+}
+
+func (*Keys) kind() byte    { return 210 }
+func (*AskKey) kind() byte  { return 211 }
+func (*GiveKey) kind() byte { return 212 }
+
+func init() {
+	register[Keys]()
+	register[AskKey]()
+	register[GiveKey]()
+}

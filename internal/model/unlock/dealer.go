@@ -1,0 +1,78 @@
+package unlock
+
+import (
+	"crypto/ecdh"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// quorums is how many phones it may take to open a rescue file. Each has a key of its own.
+var quorums = []int{2, 3}
+
+// PhoneKeys is what a server gives each phone, once.
+type PhoneKeys struct {
+	_      struct{} `cbor:",toarray"`
+	Secret Secret
+	Rescue []RescueKey // the smallest quorum first
+}
+
+// A RescueKey is a public key that locks rescue files, and one phone's share of its private half.
+type RescueKey struct {
+	_      struct{} `cbor:",toarray"`
+	Quorum int      // how many phones' shares give the private key
+	Public [32]byte
+	Share  Share
+}
+
+// Fingerprint lets a server tell whether a phone has the right keys. It is zero only for nil.
+func (k *PhoneKeys) Fingerprint() uint32 {
+	if k == nil {
+		return 0
+	}
+	sum := sha256.Sum256(pack.Encode(k))
+	return max(1, binary.BigEndian.Uint32(sum[:]))
+}
+
+// A Dealer makes phones' keys. Every server of a site makes the same ones, so they need not agree on anything first.
+type Dealer struct {
+	Secret Secret
+	rescue []dealtKey
+}
+
+type dealtKey struct {
+	polynomial polynomial
+	private    *ecdh.PrivateKey
+}
+
+// NewDealer derives everything from a seed that only the site's servers and its kit have.
+func NewDealer(seed [32]byte) *Dealer {
+	d := &Dealer{Secret: Secret(derive(seed[:], "unlock secret", len(Secret{})))}
+	for _, quorum := range quorums {
+		p := newPolynomial(seed[:], quorum)
+		d.rescue = append(d.rescue, dealtKey{polynomial: p, private: privateKeyOf(p[0])})
+	}
+	return d
+}
+
+// KeysOf is one phone's keys.
+func (d *Dealer) KeysOf(phone event.PhoneID) *PhoneKeys {
+	keys := &PhoneKeys{Secret: d.Secret}
+	for _, key := range d.rescue {
+		public := [32]byte(key.private.PublicKey().Bytes())
+		keys.Rescue = append(keys.Rescue, RescueKey{Quorum: len(key.polynomial), Public: public, Share: key.polynomial.shareOf(phone)})
+	}
+	return keys
+}
+
+// Private is the private half of one of the site's rescue keys, or nil if the key is another site's.
+func (d *Dealer) Private(public [32]byte) *ecdh.PrivateKey {
+	for _, key := range d.rescue {
+		if [32]byte(key.private.PublicKey().Bytes()) == public {
+			return key.private
+		}
+	}
+	return nil
+}

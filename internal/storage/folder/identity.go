@@ -1,0 +1,118 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/storage/durable"
+	"lifeboat/internal/storage/kit"
+)
+
+// lockingFile has the locked identity while it takes the place of the unlocked one.
+const lockingFile = "identity.locked"
+
+// ErrKeyNeeded means that a server's folder cannot be read, because its key is not on the disk and nobody gave it.
+var ErrKeyNeeded = errors.New("is encrypted, and its key is not on the disk; give --kit FILE, or start the server with a phone in reach")
+
+// A KeySource fetches the key of a locked folder, given what can be read of its identity. A nil one has no keys.
+type KeySource func(server trust.Server) (unlock.Key, error)
+
+// KeyFromKit is the source that a kit is. The kit may be nil.
+func KeyFromKit(k *kit.Kit) KeySource {
+	if k == nil {
+		return nil
+	}
+	return func(server trust.Server) (unlock.Key, error) {
+		return k.Dealer().Secret.KeyOf(server.Cert.Key), k.Matches(server)
+	}
+}
+
+// LoadIdentity reads the identity of the server whose folder is dir, without its secrets. It needs no key.
+func LoadIdentity(dir string) (*kit.Identity, error) {
+	id, _, err := readIdentity(dir)
+	if err != nil {
+		return nil, err
+	}
+	return id.WithoutSecrets(), nil
+}
+
+// UnlockIdentity reads the whole identity. It asks the source only if the key is not on the disk.
+func UnlockIdentity(dir string, source KeySource) (*kit.Identity, error) {
+	id, locked, err := readIdentity(dir)
+	switch {
+	case locked == nil:
+		return id, err
+	case source == nil:
+		return nil, fmt.Errorf("%s %w", dir, ErrKeyNeeded)
+	}
+	key, err := source(id.Server)
+	if err != nil {
+		return nil, err
+	}
+	return locked.Unlock(key)
+}
+
+// readIdentity is kit.LoadIdentity for a folder that may be at any step of WithdrawKey, or have lost power in one.
+func readIdentity(dir string) (id *kit.Identity, locked *kit.Locked, err error) {
+	for _, name := range []string{identityFile, lockingFile, identityFile} {
+		if id, locked, err = kit.LoadIdentity(filepath.Join(dir, name)); err == nil {
+			return id, locked, nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s %w", dir, ErrNoSite)
+	}
+	return nil, nil, err
+}
+
+// KeyOnDisk reports whether the folder can be read by whoever has it.
+func (s *Server) KeyOnDisk() bool { return s.keyOnDisk.Load() }
+
+// WithdrawKey takes the key off the disk. The caller must know that others can give it back.
+func (s *Server) WithdrawKey() error {
+	for _, step := range s.withdrawal() {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	s.keyOnDisk.Store(false)
+	return nil
+}
+
+// withdrawal is the steps of WithdrawKey. The unlocked identity is overwritten, and not only replaced, because its bytes
+// would otherwise stay in the disk's free space.
+func (s *Server) withdrawal() []func() error {
+	path, locking := filepath.Join(s.Dir, identityFile), filepath.Join(s.Dir, lockingFile)
+	return []func() error{
+		func() error { return cmp.Or(s.Identity.Lock().Save(locking), durable.HandOver(locking)) },
+		func() error { return shredDrafts(s.Dir, identityFile) },
+		func() error { return durable.Zero(path) },
+		func() error { return durable.Rename(locking, path) },
+	}
+}
+
+// RestoreKey puts the key back on the disk, for a site that has nobody left to give it.
+func (s *Server) RestoreKey() error {
+	path := filepath.Join(s.Dir, identityFile)
+	if err := cmp.Or(s.Identity.Save(path), durable.HandOver(path)); err != nil {
+		return err
+	}
+	s.keyOnDisk.Store(true)
+	return nil
+}
+
+// shredDrafts destroys the temporary files that a crash left while a file with a key was being replaced.
+func shredDrafts(dir, name string) error {
+	drafts, err := fs.Glob(os.DirFS(dir), name+"[0-9]*")
+	for _, draft := range drafts {
+		path := filepath.Join(dir, draft)
+		err = errors.Join(err, durable.Zero(path), os.Remove(path))
+	}
+	return err
+}

@@ -1,0 +1,74 @@
+package folder
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lifeboat/internal/storage/durable"
+	"lifeboat/internal/storage/store/cryptstore"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+// OpenPhone opens a phone's store, and makes an empty one if there is none. Its key is in files beside it.
+func OpenPhone(dir string, options diskstore.Options) (*Store, error) {
+	return OpenPhoneWith(KeyFilesOf(dir), dir, options)
+}
+
+// OpenPhoneWith is OpenPhone for a platform that has a key store.
+func OpenPhoneWith(keys KeyStore, dir string, options diskstore.Options) (*Store, error) {
+	if IsServer(dir) {
+		return nil, fmt.Errorf("%s is a server's folder; a phone needs a folder of its own", dir)
+	}
+	beneath, err := openFiles(filepath.Join(dir, phoneDir), options)
+	if err != nil {
+		return nil, explainLock(err, dir, "phone")
+	}
+	st, err := decryptPhone(beneath, keys, !options.ReadOnly)
+	if errors.Is(err, ErrNoKey) || errors.Is(err, cryptstore.ErrWrongKey) {
+		err = fmt.Errorf("%s cannot be read: %w. Put back phone/%s from a backup of this folder, or join again in an empty one", dir, err, keyFileNames[0])
+	}
+	if err != nil {
+		return nil, errors.Join(err, beneath.Close())
+	}
+	return st, nil
+}
+
+// decryptPhone draws a key only for a store that has no encrypted record, and saves it before any is put.
+func decryptPhone(beneath *diskstore.Store, keys KeyStore, owner bool) (*Store, error) {
+	key, err := keys.Load()
+	fresh := errors.Is(err, ErrNoKey) && !cryptstore.HasEncrypted(beneath)
+	if fresh {
+		_, err = rand.Read(key[:])
+	}
+	if err != nil {
+		return nil, err
+	}
+	if fresh && owner {
+		if err := keys.Save(key); err != nil {
+			return nil, err
+		}
+	}
+	st, err := decrypt(beneath, key)
+	if err == nil && owner {
+		_ = keys.Save(key) // a phone with a full disk must still start, on the copy that it has
+		st.startUpgrade(beneath)
+	}
+	return st, err
+}
+
+// ErasePhone deletes the store of a phone that has retired, and destroys its key. The key goes last, so that a power cut
+// never leaves records that the phone cannot open to erase again.
+func ErasePhone(keys KeyStore, dir string) error {
+	path := filepath.Join(dir, phoneDir)
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), "key-") {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	return errors.Join(err, durable.SyncDir(path), keys.Destroy(), os.RemoveAll(path), os.RemoveAll(filepath.Join(dir, portFile)))
+}
