@@ -141,9 +141,7 @@ const (
 func (l *List) fitOf(d *dose, o *order) fit {
 	ended := o.Completed || o.Stopped && o.stoppedAt <= d.At || o.EndsAt != 0 && o.EndsAt+o.interval() <= d.At
 	tooEarly := o.Time >= d.At+minute
-	// If the dose's author had seen an order that the clocks say was written later, one of those clocks was wrong.
-	clocksWrong := tooEarly && o.record.Time >= d.record.Time+minute && l.chart.Knowledge.WroteAfter(d.record, o.record)
-	if ended || tooEarly && !clocksWrong {
+	if ended || tooEarly && !l.clocksMayMislead(d.record, o.record) {
 		return noFit
 	}
 	route := compareRoutes(d.Route, o.Route)
@@ -160,4 +158,11 @@ func (l *List) fitOf(d *dose, o *order) fit {
 		return nearFit
 	}
 	return otherAmount
+}
+
+// clocksMayMislead reports whether a dose may have followed an order that is dated later: one of their clocks is in doubt,
+// or must have been wrong, since the dose's author had seen an order that it says was not yet written.
+func (l *List) clocksMayMislead(dose, order *record.Record) bool {
+	k := l.chart.Knowledge
+	return k.MayBeLater(dose, order) || order.Time >= dose.Time+minute && k.WroteAfter(dose, order)
 }

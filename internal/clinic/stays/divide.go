@@ -152,9 +152,6 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	named := c.names.named(discharge)
 	namesOne := slices.Contains(record.Head(arrivals, record.LeastReach), named)
 	mayBeLater := func(arrival *record.Record) bool {
-		if arrival != arrivals[0] && c.names.filed[arrival] == nil && c.mayBeUnseenAfter(arrival, discharge) {
-			return true
-		}
 		if arrival == named || !c.names.isNew(arrival) {
 			mayBeForgotten := c.mayFollow(arrival, discharge) || !discharge.DoneEarlier() && c.typedAfter(arrival, discharge)
 			return c.after(arrival, discharge) || mayBeForgotten && (!namesOne || c.after(arrival, named))
@@ -200,8 +197,6 @@ func (c *Chart) surelyReturn(arrivals record.History, discharge *record.Record) 
 		switch {
 		case arrival != arrivals[0] && typed:
 		case !aware && arrival.Band() == discharge.Band(), c.names.named(discharge) == arrival:
-			return false
-		case arrival.DoneEarlier() && c.MayBeLater(discharge, arrival):
 			return false
 		case aware && c.names.isNew(arrival):
 		case !dated || !typed && !arrival.DoneEarlier():

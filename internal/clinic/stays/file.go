@@ -28,9 +28,6 @@ func File(h record.History, k record.Knowledge) *Chart {
 			continue
 		}
 		at, sure := c.periodOf(r, periods)
-		if c.names.filed[r] == nil && c.clocksMayHideReturn(r, periods[at]) {
-			at, sure = at+1, false
-		}
 		periodOf[i] = at
 		if !sure {
 			periods[at].unfiled = append(periods[at].unfiled, r)
@@ -38,6 +35,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 	}
 	periods[len(periods)-1].Discharge = c.Death
 	c.join(periods)
+	c.doubtClocks(periods, periodOf)
 
 	for i, r := range h {
 		if stay := periods[periodOf[i]]; r.Stands() && r.Movable() {
@@ -106,23 +104,10 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 		}
 		return at, !present
 	}
-	if period.mayBePaperwork || at > 0 && c.names.filed[r] == nil && !bounds && c.mayBeUnseenAfter(periods[at-1].Discharge, r) {
+	if period.mayBePaperwork {
 		return at, !present
 	}
 	return at, !present || period.Discharge == nil || !c.mayBeReturn(r, period.Discharge)
-}
-
-// clocksMayHideReturn reports whether care that clocks put in an ended stay may really have followed the discharge, whose author
-// had not seen it. It may if either is misdated, or if the care is dated long before the stay began. For care other than doses
-// and vital signs, it is enough that no server had checked one of the two clocks.
-func (c *Chart) clocksMayHideReturn(r *record.Record, period *Stay) bool {
-	if period.Discharge == nil {
-		return false
-	}
-	tooEarly := len(period.arrivals) > 0 && r.Time < period.arrivals[0].CareTime()-atTheDoor.Milliseconds()
-	doubted := tooEarly && !r.ByOutsider() && !period.Discharge.ByOutsider() && c.Unaware(r, period.Discharge)
-	doubted = doubted || c.mayBeUnseenAfter(r, period.Discharge) && !c.WroteAfter(r, period.Discharge)
-	return doubted && showsPresence(r) && r.Untimed()
 }
 
 // mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge
@@ -212,18 +197,23 @@ func (c *Chart) join(periods []*Stay) {
 	}
 }
 
-// restateDischarge lets a discharge that names an ended stay change how that ended.
+// restateDischarge lets a later discharge in an ended stay change how that ended. If it is dated before some of the stay's
+// care, or names a record of another stay, it may instead have ended a stay of its own.
 func (c *Chart) restateDischarge(s *Stay) {
 	if s.Discharge == nil || Died(s.Discharge) {
 		return
 	}
+	care := record.Tail(append(s.Records.Of(record.KindTriage, record.KindMove), record.Tail(s.arrivals, max(len(s.arrivals)-1, 0))...), record.LeastReach)
 	for _, r := range s.Records.Of(record.KindDischarge) {
-		ofThisStay := c.names.named(r) != nil || len(s.arrivals) < 2 || c.after(r, s.arrivals.Last())
-		if _, bounds := c.bounds[r]; !bounds && ofThisStay && !isPlan(r) && !Died(r) && c.knew(r, s.Discharge) {
+		if _, bounds := c.bounds[r]; bounds || isPlan(r) || Died(r) || !c.knew(r, s.Discharge) {
+			continue
+		}
+		careFollows := slices.ContainsFunc(care, func(later *record.Record) bool { return c.after(later, r) })
+		if named := c.names.named(r); careFollows || named != nil && !slices.Contains(s.Records, named) {
+			s.Doubtful = append(s.Doubtful, r)
+		}
+		if !careFollows {
 			s.Discharge = r
-			if named := c.names.named(r); named != nil && !slices.Contains(s.Records, named) { // it may have ended a stay of its own
-				s.Doubtful = append(s.Doubtful, r)
-			}
 		}
 	}
 }

@@ -1,0 +1,52 @@
+package stays
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+)
+
+// Records are filed as if every clock were right. This file then marks what would change if a doubted clock were wrong.
+
+// doubtClocks finds each arrival, and each record of care, that only a doubted clock puts on its side of a discharge. Its stay
+// is then unconfirmed. Unless the patient has surely left since both, it also goes under To sort, which keeps them on a board.
+// It is given the period of each record of the history.
+func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
+	var discharges []int
+	for i, r := range c.history {
+		if r.Kind == record.KindDischarge && r.Stands() && !isPlan(r) {
+			discharges = append(record.Tail(discharges, record.LeastReach), i)
+		}
+	}
+	if len(discharges) == 0 {
+		return
+	}
+	last, left, settled := c.Last(), c.LastDischarge(), c.settled()
+	for i, r := range c.history {
+		stay := periods[periodOf[i]]
+		found := slices.IndexFunc(discharges, func(d int) bool {
+			if periodOf[i] > periodOf[d] {
+				return c.mayBeUnseenAfter(c.history[d], r)
+			}
+			return c.mayBeUnseenAfter(r, c.history[d]) || c.history[d] == stay.Discharge && c.datedBeforeStay(r, stay)
+		})
+		if found < 0 || !r.Stands() || !showsPresence(r) && !c.arrives(r, false) || c.names.filed[r] != nil || settled(r) {
+			continue
+		}
+		stay.Doubtful = append(stay.Doubtful, r)
+		discharge := c.history[discharges[found]]
+		if c.Death == nil && left != nil && (left == discharge || !c.surelyAfter(left, r) || !c.surelyAfter(left, discharge)) {
+			last.unfiled = append(last.unfiled, r)
+			last.mayBePaperwork = true
+		}
+	}
+	slices.SortFunc(last.unfiled, record.ByTimeOfCare)
+	last.unfiled = slices.Compact(last.unfiled)
+}
+
+// datedBeforeStay reports whether a phone's clock dates a record long before its stay began, and the stay's discharge was
+// written without it. That clock may have been slow, even if its phone did not notice.
+func (c *Chart) datedBeforeStay(r *record.Record, s *Stay) bool {
+	tooEarly := len(s.arrivals) > 0 && r.Time < s.arrivals[0].CareTime()-atTheDoor.Milliseconds()
+	return tooEarly && r.Untimed() && !r.ByOutsider() && !s.Discharge.ByOutsider() && c.Unaware(r, s.Discharge)
+}
