@@ -1,9 +1,11 @@
 package clinic
 
 import (
+	"math"
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -32,7 +34,7 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 	record.KindAllergy: drugRecords,
 	record.KindDose:    drugRecords,
 	record.KindAcknowledge: func(k record.Knowledge, p person) record.History {
-		return lateRecords(k, p.History).Of(record.KindDose)
+		return lateRecords(k, p.History, p.drugList()).Of(record.KindDose)
 	},
 }
 
@@ -67,8 +69,12 @@ func supersededBy(kind string, weighed record.History) (ids []event.ID) {
 	return ids
 }
 
-// ownChains are those that a patient's care was written on. Their family may have other people's too.
-func (p person) ownChains() []event.Entity {
+// chainsReadFor gives the chains that a draft is weighed against. For a split they are only those that the patient's own
+// care was written on, since the family may have other people's too.
+func (p person) chainsReadFor(draft *record.Record) []event.Entity {
+	if draft.Kind != record.KindSplit {
+		return p.family.Chains
+	}
 	written := map[string]bool{}
 	for _, r := range p.History {
 		if r.Movable() {
@@ -78,45 +84,62 @@ func (p person) ownChains() []event.Entity {
 	return slices.DeleteFunc(slices.Clone(p.family.Chains), func(chain event.Entity) bool { return !written[chain.Key] })
 }
 
-// Basis gives the records that a new write replaces or is weighed against. Whoever shows a chart to staff puts it in
-// their writes, so that those settle a dispute of any age, and none that was not shown.
+// Basis gives the records that a new write replaces or is weighed against: the stamped ones by position, and the rest by id.
+// Whoever shows a chart to staff puts it in their writes, so that those settle a dispute of any age, and none that was not shown.
 func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
-	var records record.History // the most important last
-	kind := record.KindOf(w.Kind)
+	draft := record.NewRecord(&event.Entry{Event: event.Event{Time: math.MaxInt64, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	draft.Zone = s.Zone
+	var weighed, named record.History // the most important last
 	for i, entity := range w.Entities {
-		switch pick := weighedAgainst[kind]; {
+		var always record.History
+		switch {
 		case record.TypeOf(entity) == record.PatientType:
 			p, err := s.person(entity.Key)
 			if err != nil {
 				return basis, err
 			}
-			switch {
-			case pick == nil || kind == record.KindSplit && i > 0:
-			case kind == record.KindSplit:
-				records = append(records, pick(p.Knowledge, p)...)
-				basis.Charts = p.ownChains()
-			default:
-				weighed := pick(p.Knowledge, p)
-				records = append(records, weighed...)
-				basis.Superseded = append(basis.Superseded, supersededBy(kind, weighed)...)
-				basis.Charts = append(basis.Charts, p.family.Chains...)
+			if pick := weighedAgainst[draft.Kind]; pick != nil && (draft.Kind != record.KindSplit || i == 0) {
+				records := pick(p.Knowledge, p)
+				weighed = append(weighed, records...)
+				named = append(named, p.toName(draft, records)...)
+				basis.Superseded = append(basis.Superseded, supersededBy(draft.Kind, records)...)
+				basis.Charts = append(basis.Charts, p.chainsReadFor(draft)...)
 			}
-			records = append(records, p.Of(record.KindMerge, record.KindSplit)...) // any write is doubted that had not seen those
+			always = p.Of(record.KindMerge, record.KindSplit) // any write is doubted that had not seen those
 			if discharge := p.stays.LastDischarge(); discharge != nil {
-				records = append(records, discharge)
+				always = append(always, discharge)
 			}
-		case record.TypeOf(entity) == record.UnitType && slices.Contains(record.CustodyKinds, kind):
-			custody, err := s.Blood().Basis(entity.Key, kind)
-			if err != nil {
+		case record.TypeOf(entity) == record.UnitType && slices.Contains(record.CustodyKinds, draft.Kind):
+			if always, err = s.Blood().Basis(entity.Key, draft.Kind); err != nil {
 				return basis, err
 			}
-			records = append(records, custody...)
 		}
+		weighed, named = append(weighed, always...), append(named, always...)
 	}
-	for _, r := range slices.Backward(records) {
+	for _, r := range slices.Backward(weighed) {
 		if r.Position.Seq != 0 {
 			basis.Entries = append(basis.Entries, r.Position)
 		}
 	}
+	for _, r := range slices.Backward(named) {
+		if r.Position.Seq == 0 {
+			basis.Unstamped = append(basis.Unstamped, r.ID)
+		}
+	}
 	return basis, nil
+}
+
+// toName gives the records that a draft has edges to if they are unstamped, given those that it is weighed against.
+// A span of positions covers a whole chart for nothing, but each id costs bytes and only event.MaxEdges fit.
+func (p person) toName(draft *record.Record, weighed record.History) record.History {
+	if len(p.History) == 0 || p.Last().Position.Seq != 0 {
+		return nil
+	}
+	switch draft.Kind {
+	case record.KindOrder, record.KindDose, record.KindAllergy:
+		return p.drugList().BearingOn(draft)
+	case record.KindDischarge: // care that it had not seen may be a return
+		return append(p.stays.Last().Records.Of(stays.Kinds...), weighed...)
+	}
+	return weighed
 }

@@ -8,11 +8,12 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 )
 
 // lateArrivals raises doses and allergies that others may have acted without.
-func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History) {
-	late := lateRecords(k, h)
+func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History, list *drugs.List) {
+	late := lateRecords(k, h, list)
 	open := openCourses(in, k, late.Of(record.KindDose), h.Of(record.KindAcknowledge))
 	isOpen := map[*record.Record]bool{}
 	for _, r := range slices.Concat(open...) {
@@ -32,14 +33,28 @@ func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History) {
 	}
 }
 
-// lateRecords picks out the late doses and allergies.
-func lateRecords(k record.Knowledge, h record.History) (late record.History) {
+// lateRecords picks out the late doses and allergies. One that colleagues could see without a server is late only if one of
+// them acted without it. Any other is late if it was slow to reach a server, or was missed after a server's loss.
+func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late record.History) {
+	records := h.Of(record.KindAllergy, record.KindOrder, record.KindDose)
+	named := map[event.ID]bool{} // by a colleague
+	for _, r := range records {
+		for id := range r.Entry.Fields.Edges() {
+			named[id] = named[id] || id.Phone != r.ID.Phone
+		}
+	}
 	var next, nextTerm *record.Record // the next order or dose, and the first one of a later term
-	for _, r := range slices.Backward(h.Of(record.KindAllergy, record.KindOrder, record.KindDose)) {
+	isLate := func(r *record.Record) bool {
+		if r.Position.Seq == 0 || named[r.ID] || r.Entry.Fields.WrittenWhile(event.InTouch) {
+			return list.Overlooked(r)
+		}
+		return r.SlowToArrive() || missed(k, nextTerm, r)
+	}
+	for _, r := range slices.Backward(records) {
 		if next != nil && next.Place().Term > r.Place().Term {
 			nextTerm = next
 		}
-		if r.Kind != record.KindOrder && r.Position.Seq != 0 && (r.SlowToArrive() || missed(k, nextTerm, r)) {
+		if r.Kind != record.KindOrder && isLate(r) {
 			late = append(late, r)
 		}
 		if r.Kind != record.KindAllergy && r.Position.Seq != 0 {

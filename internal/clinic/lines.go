@@ -116,7 +116,7 @@ func (l *Lines) Each(visit func(*record.Record)) (err error) {
 func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*record.Record] {
 	wrongClocks, abridged := l.site.allowance().WrongClocks(entity)
 	if !abridged {
-		return slices.Values(l.chains[entity])
+		return slices.Values(l.chains[entity].AsListed())
 	}
 	return func(yield func(*record.Record) bool) {
 		wanted := true
@@ -152,7 +152,7 @@ func (l *Lines) weave(all []iter.Seq[*record.Record], failed *error) iter.Seq[*r
 		defer stop()
 		a, more := next()
 		for b := range half(all[len(all)/2:]) {
-			for ; more && !b.Before(a); a, more = next() {
+			for ; more && !b.ListedBefore(a); a, more = next() {
 				if !yield(a) {
 					return
 				}

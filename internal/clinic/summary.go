@@ -173,7 +173,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
 	detailsInDoubt(in, k, p)
 	restartsInDoubt(in, k, p)
-	lateArrivals(in, k, p.History)
+	lateArrivals(in, k, p.History, list)
 	list.Raise(in)
 	_, err := blood.Review(in, k, p.History, p.Keys)
 	in.RaiseTooLarge()

@@ -36,6 +36,9 @@ type List struct {
 	matches   map[*name][]allergy // the allergies that each drug matches, once compared
 	compared  int
 	overflow  bool // there were too many drugs and allergies to compare them all
+	// acts has each drug's orders and doses in the order of their writing. Overlooked fills in these two when it is first called.
+	acts       map[string]record.History
+	drugOfDose map[*record.Record]string
 }
 
 // An order is an Order with its records.

@@ -212,7 +212,7 @@ func (p *Person) attribute(k record.Knowledge, rivals []Rival) {
 // owner gives the index of the only rival whom a record's author had heard of, or -1.
 func owner(k record.Knowledge, r *record.Record, rivals []Rival) int {
 	heardOf := func(rival Rival) bool {
-		return slices.ContainsFunc(record.Head(rival.registrations, record.LeastReach), func(first *record.Record) bool { return first.Before(r) && k.Saw(r, first) })
+		return slices.ContainsFunc(record.Head(rival.registrations, record.LeastReach), func(first *record.Record) bool { return k.WroteAfter(r, first) })
 	}
 	i := slices.IndexFunc(rivals, heardOf)
 	if slices.ContainsFunc(rivals[i+1:], heardOf) {

@@ -98,7 +98,7 @@ func (p *Person) unawareOf(split *record.Record) func(*record.Record) bool {
 			return true
 		case r.ByOutsider():
 			return false
-		case split.Before(r):
+		case split.Before(r) && !split.Names(r):
 			return !r.Knew(split)
 		}
 		// An outside system names nothing that it had seen, and a phone lets old observations go.
@@ -115,7 +115,7 @@ func (d doubt) unsorted() record.History {
 	})
 	k := d.holder.Knowledge
 	return slices.DeleteFunc(d.records, func(r *record.Record) bool {
-		return r.Refiled != "" && r.Movable() || slices.ContainsFunc(splits, func(split *record.Record) bool { return r.Before(split) && k.Saw(split, r) })
+		return r.Refiled != "" && r.Movable() || slices.ContainsFunc(splits, func(split *record.Record) bool { return k.WroteAfter(split, r) })
 	})
 }
 

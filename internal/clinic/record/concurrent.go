@@ -83,7 +83,7 @@ func (k Knowledge) linksOf(r *Record) *Links {
 	return k.opened[r]
 }
 
-// Held goes by position alone. What the author did not name is taken as unseen, however old it is.
+// Held goes by edges and positions alone. What the author did not name is taken as unseen, however old it is.
 func (r *Record) Held(earlier *Record) bool {
 	switch {
 	case r.ID.Phone != earlier.ID.Phone:
@@ -122,7 +122,7 @@ func (h History) Unmerged() (merges History) {
 const MostTies = 64
 
 // Knew reports whether a record was written by someone who held another.
-func (r *Record) Knew(other *Record) bool { return other.Before(r) && r.Held(other) }
+func (r *Record) Knew(other *Record) bool { return r.Names(other) || other.Before(r) && r.Held(other) }
 
 // GoesBy is knew, for a merge. An outside system is taken to go by those that came before its write.
 func (r *Record) GoesBy(merge *Record) bool {

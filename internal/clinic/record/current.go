@@ -137,11 +137,13 @@ func ByTime(a, b *Record) int {
 // follows is saw, for records that may no longer be in history order.
 func (k Knowledge) follows(r, listed *Record) bool { return k.Saw(r, listed) && !k.SawAhead(listed, r) }
 
-// SawAhead reports whether a record's author held one that history lists after it. That happens when a server stamps
-// in a term that sorts below one already used, or the other was seen under a later stamp, or both were accepted from review.
+// SawAhead reports whether a record's author held one that history lists after it. That happens when it was shown
+// before its stamp, or a server stamps in a term that sorts below one already used, or the other was seen under a later stamp,
+// or both were accepted from review.
 func (k Knowledge) SawAhead(r, listedLater *Record) bool {
 	sentAfter := r.ByOutsider() && listedLater.ByOutsider() && r.Entry.Postdates(listedLater.Entry)
-	return r.Position.Seq != 0 && (sentAfter || r.Entry.Saw(listedLater.Entry)) && k.Saw(r, listedLater)
+	held := r.Names(listedLater) || r.Position.Seq != 0 && (sentAfter || r.Entry.Saw(listedLater.Entry))
+	return held && k.Saw(r, listedLater)
 }
 
 // StampedBefore reports whether a server had stamped this record by the time that another was written.
@@ -156,7 +158,7 @@ func (r *Record) DoneEarlier() bool {
 		return false
 	}
 	margin := AtTheTime.Milliseconds()
-	slowClock := at >= r.Time+margin && at <= r.writtenBy()-margin
+	slowClock := at >= r.Time+margin && r.mayBeSlow() && (r.Position.Seq == 0 || at <= r.writtenBy()-margin)
 	return at <= r.Time-margin || slowClock
 }
 

@@ -19,14 +19,19 @@ func (r *Record) Returned() bool { return r.Place() != r.Position }
 // patient who was never placed is in.
 type Openers struct {
 	earliest event.Position
+	written  int64 // the least time of those found so far
 }
 
 // Has is asked of each of a chain's entries in turn.
 func (o *Openers) Has(i int, e *event.Entry) bool {
+	soonest := i == 0 || e.Time <= o.written && e.Fields.WrittenWhile(event.NoServer)
+	if soonest {
+		o.written = e.Time
+	}
 	former, returned := e.Former()
 	if returned && (o.earliest.Seq == 0 || former.Before(o.earliest)) {
 		o.earliest = former
 		return true
 	}
-	return i == 0
+	return soonest
 }

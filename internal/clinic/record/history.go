@@ -28,14 +28,14 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		h[i] = &records[i]
 	}
 	h.noteListing()
-	if len(h) > 0 {
-		h[0].First = true
-	}
 	h.Strike()
 	if wrong := s.WrongClocks(entity, h); len(wrong) > 0 {
 		for _, r := range h {
 			r.WrongClock = wrong[r.ID]
 		}
+	}
+	if h = h.inFoldOrder(); len(h) > 0 {
+		h[0].First = true
 	}
 	return h, err
 }
@@ -79,8 +79,8 @@ func Weave(a, b History) History {
 	return append(out, a...)
 }
 
-// Before orders as the site's history does, with unstamped writes last, as their one phone wrote them.
-func (r *Record) Before(other *Record) bool {
+// ListedBefore orders as the site's history does, with unstamped writes last, as their phone wrote them.
+func (r *Record) ListedBefore(other *Record) bool {
 	stamped := r.Position.Seq != 0
 	otherStamped := other.Position.Seq != 0
 	switch {
@@ -106,13 +106,23 @@ func (h History) Values(value func(*Record) string) (values []string) {
 	return values
 }
 
-// InHistoryOrder gives a copy of some records, in the order that history lists them.
-func (h History) InHistoryOrder() History {
+// InHistoryOrder gives a copy of some records, in the order that their chart has them.
+func (h History) InHistoryOrder() History { return h.sortedBy((*Record).Before) }
+
+// AsListed gives a chart's records in the order of the site's history. The result may be h itself.
+func (h History) AsListed() History {
+	if !slices.ContainsFunc(h, (*Record).waited) {
+		return h
+	}
+	return h.sortedBy((*Record).ListedBefore)
+}
+
+func (h History) sortedBy(before func(a, b *Record) bool) History {
 	return slices.SortedStableFunc(slices.Values(h), func(a, b *Record) int {
 		switch {
-		case a.Before(b):
+		case before(a, b):
 			return -1
-		case b.Before(a):
+		case before(b, a):
 			return 1
 		}
 		return 0

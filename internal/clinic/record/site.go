@@ -9,6 +9,7 @@ import (
 // A Site is what the fold needs from whoever holds the history. Only Read is required.
 type Site struct {
 	// Read gives an entity's entries in history order, then any writes not yet stamped, with a zero Position.
+	// Those may be several phones', in any order that keeps each boot's own.
 	// A nil Body is an entry that is known to be missing.
 	Read func(event.Entity) ([]event.Entry, error)
 	// Kin gives the entities whose chains must be read with one's, as an Index does. Without it, each key stands alone.
@@ -29,7 +30,7 @@ type Site struct {
 	Cleared func(event.Entity) event.Spans
 	// Sought gives the other positions that may hide an entry of a chain, and that no reachable phone has. The default is none.
 	Sought func(event.Entity) event.Spans
-	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
+	// BootOrder ranks the holder's own boots, for its writes that are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.
 	Zone *time.Location

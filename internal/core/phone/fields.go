@@ -1,11 +1,23 @@
 package phone
 
 import (
+	"slices"
+
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
 // fieldsOf gives the fields of a write's event: its edges, and the circumstances of its writing.
 func (p *Phone) fieldsOf(w event.Write, now clock.Now) event.Fields {
-	return w.Fields().WithCircumstances(p.clockDoubts(now))
+	// Every reader knows that an author has seen the earlier writes of its own boot.
+	w.Basis.Unstamped = slices.DeleteFunc(slices.Clone(w.Basis.Unstamped), func(id event.ID) bool { return id.OfBoot() == p.outbox.next.OfBoot() })
+	flags := p.clockDoubts(now)
+	switch {
+	case p.link != nil && p.link.welcomed:
+	case p.mesh.InTouch():
+		flags |= event.NoServer | event.InTouch
+	default:
+		flags |= event.NoServer
+	}
+	return w.Fields().WithCircumstances(flags)
 }

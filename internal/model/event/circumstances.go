@@ -8,6 +8,10 @@ const (
 	ClockUnchecked Circumstances = 1 << iota
 	// ClockSetBack adds that the phone has seen its clock go backwards, which sleep cannot explain.
 	ClockSetBack
+	// NoServer says that the phone had no link to a server.
+	NoServer
+	// InTouch adds that it was passing its writes to colleagues through a hub.
+	InTouch
 )
 
 // WithCircumstances returns the fields with exactly those flags.

@@ -36,7 +36,9 @@ type Write struct {
 }
 
 // Fields returns the fields of the write's event.
-func (w Write) Fields() Fields { return Fields("").WithEdges(w.Replaces, w.Shown) }
+func (w Write) Fields() Fields {
+	return Fields("").WithEdges(w.Replaces, slices.Concat(w.Shown, w.Basis.Unstamped))
+}
 
 // A Basis is what an author had read before a write, which its phone puts in the event's Seen. It may be empty.
 type Basis struct {
@@ -49,6 +51,8 @@ type Basis struct {
 	Shown *Spans
 	// Superseded is the records among those read whose place the write takes, stamped or not. They belong in its Replaces.
 	Superseded []ID
+	// Unstamped is the records that bear on the write and have no position yet, the most important first. They become edges.
+	Unstamped []ID
 }
 
 // ErrTooDeep comes with the write that it refuses, for a reader of what an earlier release stored.

@@ -321,6 +321,7 @@ func (c *chart) fold(site clinic.Site, read reading) (err error) {
 	default:
 		c.timeline, err = site.Timeline(c.Entity)
 	}
+	c.timeline = record.History(c.timeline).AsListed()
 	c.Records = len(c.timeline)
 	if _, ok := read[c.Entity]; !ok && err == nil { // its type is spelt oddly, and has no record under that spelling
 		_, err = site.Read(c.Entity)
