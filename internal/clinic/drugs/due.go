@@ -96,7 +96,7 @@ func (o *order) nextOfCourse(ofDrug []*dose) int64 {
 	}
 	for _, d := range o.doses {
 		// A dose that is withheld beforehand counts only once it is the next, since those before it are still wanted.
-		beforehand := d.At > d.record.Written()+record.OnTime.Milliseconds() // however late it was stamped
+		beforehand := d.At > d.record.Written()+record.AtTheTime.Milliseconds() // however late it was stamped
 		if !d.Given && (!beforehand || d.At <= next+o.interval()/2) {
 			next = max(next, d.At+o.interval())
 		}

@@ -89,7 +89,7 @@ func (r *Record) DatedAhead() bool { return r.At() > r.writtenBy()+OnTime.Millis
 
 // writtenBy is the latest time at which the record is known to have been written.
 func (r *Record) writtenBy() int64 {
-	if r.mayBeSlow() {
+	if r.MayBeSlow() {
 		return max(r.Written(), r.Entry.Stamped*1000)
 	}
 	return r.Time
@@ -109,8 +109,8 @@ const (
 // SlowToArrive reports whether the record took so long to reach a server that others may have acted without it.
 func (r *Record) SlowToArrive() bool { return r.Entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
 
-// mayBeSlow reports whether there is evidence against the author's clock: its phone saw it go back, or its stamp shows it wrong.
-func (r *Record) mayBeSlow() bool {
+// MayBeSlow reports whether there is evidence against the author's clock: its phone saw it go back, or its stamp shows it wrong.
+func (r *Record) MayBeSlow() bool {
 	return r.Entry.Fields.WrittenWhile(event.ClockSetBack) || r.clockWasWrong()
 }
 
@@ -146,7 +146,7 @@ func (k Knowledge) MayBeLater(r, other *Record) bool {
 	case !unbounded && !other.UncheckedTime():
 		return false
 	case k.WroteAfter(other, r):
-		return other.DoneEarlier() && r.mayBeSlow()
+		return other.DoneEarlier() && r.MayBeSlow()
 	}
 	return true
 }

@@ -21,7 +21,7 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 	if len(discharges) == 0 {
 		return
 	}
-	last, left, settled := c.Last(), c.LastDischarge(), c.settled()
+	last, left := c.Last(), c.LastDischarge()
 	for i, r := range c.history {
 		stay := periods[periodOf[i]]
 		found := slices.IndexFunc(discharges, func(d int) bool {
@@ -30,7 +30,7 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 			}
 			return c.mayBeUnseenAfter(r, c.history[d]) || c.history[d] == stay.Discharge && c.datedBeforeStay(r, stay)
 		})
-		if found < 0 || !r.Stands() || !showsPresence(r) && !c.arrives(r, false) || c.names.filed[r] != nil || settled(r) {
+		if found < 0 || !r.Stands() || !showsPresence(r) && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
 			continue
 		}
 		stay.Doubtful = append(stay.Doubtful, r)
@@ -40,8 +40,6 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 			last.mayBePaperwork = true
 		}
 	}
-	slices.SortFunc(last.unfiled, record.ByTimeOfCare)
-	last.unfiled = slices.Compact(last.unfiled)
 }
 
 // datedBeforeStay reports whether a phone's clock dates a record long before its stay began, and the stay's discharge was

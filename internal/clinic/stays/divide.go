@@ -108,7 +108,7 @@ func (c *Chart) concurrentMove(landmarks record.History, at int) *record.Record 
 			switch r := landmarks[i]; {
 			case !c.IsAbout(discharge, r.Band()):
 			case r.Kind == record.KindMove && r.DoneEarlier() && c.WroteAfter(r, discharge): // paperwork settles nothing
-			case c.arrives(r, false), r.Kind == record.KindDischarge && c.WroteAfter(discharge, r):
+			case c.arrives(r, false), r.Kind == record.KindDischarge && c.WroteAfter(discharge, r) && !c.isDisputed(r):
 				return nil
 			case r.Kind == record.KindMove:
 				return r
@@ -125,11 +125,19 @@ func (c *Chart) concurrentMove(landmarks record.History, at int) *record.Record 
 	return nil
 }
 
+// isDisputed reports whether a discharge has been found to end nothing.
+func (c *Chart) isDisputed(discharge *record.Record) bool {
+	return slices.ContainsFunc(record.Tail(c.disputes, record.LeastReach), func(d dispute) bool { return d.discharge == discharge })
+}
+
 // unseenArrival gives an arrival that a discharge's author had not seen, if it is in another ward than the one that they knew of.
 func (c *Chart) unseenArrival(before record.History, discharge *record.Record) *record.Record {
 	var unseen record.History
 	knownWard := ""
 	for _, r := range slices.Backward(record.Tail(before, record.LeastReach)) {
+		if r.Kind == record.KindDischarge && knownWard == "" && !c.knew(discharge, r) {
+			return unseen.Last() // its author knew of neither that discharge nor the return, and so may have meant the stay before
+		}
 		if r.Kind == record.KindDischarge {
 			break
 		}
@@ -152,6 +160,9 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	named := c.names.named(discharge)
 	namesOne := slices.Contains(record.Head(arrivals, record.LeastReach), named)
 	mayBeLater := func(arrival *record.Record) bool {
+		if discharge.DoneEarlier() && arrival.CareTime() > leftBy(discharge) && !c.knew(discharge, arrival) {
+			return true // a discharge's time is taken as rounded only if its author had seen the arrival
+		}
 		if arrival == named || !c.names.isNew(arrival) {
 			mayBeForgotten := c.mayFollow(arrival, discharge) || !discharge.DoneEarlier() && c.typedAfter(arrival, discharge)
 			return c.after(arrival, discharge) || mayBeForgotten && (!namesOne || c.after(arrival, named))

@@ -21,6 +21,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 	deaths := slices.DeleteFunc(h.Of(record.KindDischarge), func(r *record.Record) bool { return !Died(r) })
 	c.Death = k.InCareOrder(deaths).Last()
 
+	c.isSettled = c.settled()
 	periods := c.divide()
 	periodOf := make([]int, len(h))
 	for i, r := range h {
@@ -28,6 +29,9 @@ func File(h record.History, k record.Knowledge) *Chart {
 			continue
 		}
 		at, sure := c.periodOf(r, periods)
+		for c.outlasts(r, periods[at].Discharge) {
+			at, sure = at+1, false
+		}
 		periodOf[i] = at
 		if !sure {
 			periods[at].unfiled = append(periods[at].unfiled, r)
@@ -43,8 +47,10 @@ func File(h record.History, k record.Knowledge) *Chart {
 		}
 	}
 	c.Stays = slices.DeleteFunc(c.Stays, func(s *Stay) bool { return len(s.Records)+len(s.arrivals) == 0 })
+	discharges := record.Tail(slices.DeleteFunc(h.Of(record.KindDischarge), isPlan), record.LeastReach)
 	for _, s := range c.Stays {
 		c.restateDischarge(s)
+		c.doubtStraddled(s, discharges)
 		c.summarise(s)
 		if s != c.Last() {
 			for _, r := range s.Records {
@@ -77,15 +83,12 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	if c.names.filed[r] != nil {
 		return at, true
 	}
-	// Whoever had not heard of the discharge could not have known that the patient might be back.
-	if end := periods[at].Discharge; end != nil && c.after(r, end) && !c.knew(r, end) {
+	// Whoever had not heard of the discharge could not have known that the patient might be back. And paperwork that gives
+	// a time of care after the discharge contradicts itself.
+	if end := periods[at].Discharge; end != nil && c.after(r, end) && (!c.knew(r, end) || r.DoneEarlier() && showsPresence(r)) {
 		at, _ = c.periodByTime(r, periods)
 		back := periods[at].arrivals
-		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0])
-	}
-	if at > 0 && r.DoneEarlier() && !c.after(r, periods[at-1].Discharge) {
-		// Nor that the paper in their hand might be of an earlier stay. On a discharged chart the form offers only the last one.
-		sure = sure && c.knew(r, periods[at-1].Discharge) && periods[at].Discharge == nil
+		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0]) && !c.knew(r, end)
 	}
 	return at, sure || !showsPresence(r)
 }
@@ -167,12 +170,11 @@ func showsPresence(r *record.Record) bool {
 // join makes the chart's stays from its periods. A period that holds only paperwork, or care that is yet to be sorted, is
 // replaced by the stay before it.
 func (c *Chart) join(periods []*Stay) {
-	settled := c.settled()
 	for i, period := range periods {
 		movedBack := func(move *record.Record) bool { return c.typedAfter(move, c.Last().Discharge) }
 		isStay := i == 0 || len(period.arrivals) > 0 || slices.ContainsFunc(period.unfiled.Of(record.KindMove), movedBack) ||
 			period.Discharge != nil && len(period.unfiled.Of(record.KindTriage, record.KindMove)) > 0
-		period.unfiled = slices.DeleteFunc(period.unfiled, settled)
+		period.unfiled = slices.DeleteFunc(period.unfiled, c.isSettled)
 		period.Doubtful = slices.DeleteFunc(slices.Clone(period.unfiled), isVitals)
 		if end := period.Discharge; end != nil {
 			// Whichever stay the earlier records were of, the patient has left since.
@@ -216,4 +218,42 @@ func (c *Chart) restateDischarge(s *Stay) {
 			s.Discharge = r
 		}
 	}
+}
+
+// doubtStraddled marks the care that a discharge separates from the rest of its stay, since that may be two stays.
+// If an earlier stay's discharge does so and this one is open, the care goes under To sort, whichever stay it names.
+// The earlier stays must be in stayOf already.
+func (c *Chart) doubtStraddled(s *Stay, discharges record.History) {
+	if len(c.Stays) == 1 && len(discharges) < 2 {
+		return
+	}
+	care := slices.DeleteFunc(s.Records.Of(Kinds...), func(r *record.Record) bool { return !showsPresence(r) && !r.Admits() })
+	own := s.Records.Of(record.KindDischarge)
+	for _, d := range discharges {
+		follows := func(r *record.Record) bool { return c.after(r, d) || c.typedUp[d] && r.CareTime() > d.CareTime() }
+		ofEarlierStay := c.stayOf[d] != nil
+		inside := slices.ContainsFunc(care, follows) && (s.Discharge == nil || slices.ContainsFunc(own, follows))
+		if ofEarlierStay && c.saidToFollow(s, d) || !ofEarlierStay && !inside {
+			continue
+		}
+		for _, r := range care {
+			if follows(r) || c.names.filed[r] != nil || c.isSettled(r) {
+				continue
+			}
+			s.Doubtful = append(s.Doubtful, r)
+			if s.Discharge == nil && ofEarlierStay {
+				s.unfiled = append(s.unfiled, r)
+				s.mayBePaperwork = s.mayBePaperwork || len(s.arrivals) > 0 && r == s.arrivals[0]
+			}
+		}
+	}
+}
+
+// saidToFollow reports whether staff have knowingly put a stay after a discharge that is dated later, as a forgotten one is.
+func (c *Chart) saidToFollow(s *Stay, discharge *record.Record) bool {
+	if len(s.arrivals) == 0 || c.after(s.arrivals[0], discharge) {
+		return false
+	}
+	arrival := s.arrivals[0]
+	return c.names.filed[arrival] != nil || c.knew(discharge, arrival) || c.names.isNew(arrival) && c.knew(arrival, discharge)
 }

@@ -77,8 +77,11 @@ type Chart struct {
 	stayOf    map[*record.Record]*Stay // only for the records that are not in the last stay
 	unfiled   map[*record.Record]bool
 	disputes  []dispute
-	careTimes []int64         // see lastCareBefore
-	placed    map[string]bool // the wristbands that have a registration, a move or a discharge
+	isSettled func(*record.Record) bool // see settled
+	careTimes []int64                   // see lastCareBefore
+	placed    map[string]bool           // the wristbands that have a registration, a move or a discharge
+
+	landmarked map[string]bool // see hasLandmark
 }
 
 // Last gives the latest stay. A chart with no record that stands has an empty one.

@@ -20,7 +20,7 @@ type timing struct {
 
 // typedAfter reports whether a record was written after another: by what the two authors had seen, or else by their clocks.
 func (t timing) typedAfter(r, other *record.Record) bool {
-	return t.WroteAfter(r, other) || r.Written() > other.Written() && !t.WroteAfter(other, r)
+	return t.WroteAfter(r, other) || max(r.Written(), r.CareTime()) > max(other.Written(), other.CareTime()) && !t.WroteAfter(other, r)
 }
 
 // knew reports whether a record's author knew of another. An outside system is shown no chart, and is taken to know

@@ -40,7 +40,7 @@ func (c *Chart) ToSort(in *record.Inbox, say func(*record.Record) string) []ToSo
 		item.Later = last.ID.String()
 		headline = "Some care is dated between the last stay and this one"
 	}
-	records := record.History(slices.SortedFunc(slices.Values(last.unfiled), record.ByTimeOfCare))
+	records := record.History(slices.Compact(slices.SortedFunc(slices.Values(last.unfiled), record.ByTimeOfCare)))
 	for _, r := range record.Head(records, mostListed) {
 		item.Records = append(item.Records, r.ID)
 	}
@@ -70,6 +70,9 @@ func (c *Chart) RaisePlans(in *record.Inbox, say func(*record.Record) string) {
 	for _, r := range record.Tail(last.Records.Of(record.KindMove, record.KindDischarge), record.LeastReach) {
 		if done := r.Kind == record.KindMove && moved != nil && c.knew(moved, r); isPlan(r) && !done {
 			in.Raise(record.AlertPlanned, "This is dated ahead, so it is only a plan", record.History{r}, say)
+		}
+		if r.Kind == record.KindDischarge && isPlan(r) && r.MayBeSlow() {
+			in.Raise(record.AlertStay, "This patient may have left already, since the phone's clock may have been slow", record.History{r}, say)
 		}
 	}
 }

@@ -45,6 +45,9 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 			w.claim(Place{Ward: in.Site.WardOf(triage.ID)})
 		}
 	}
+	if sharedBand {
+		c.claimForEachWearer(&w)
+	}
 	c.raiseOverruled(in)
 	if last := c.Last(); last.Discharge != nil { // a patient who may be back is where that care was given
 		for _, r := range last.unfiled {

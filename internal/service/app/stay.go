@@ -26,9 +26,10 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 	case answer == "":
 		who, _ := a.site().Find(key) // reading the chart cache cannot fail
 		id, sure := stayFor(who, draft)
-		if draft.Kind == record.KindRegister && draft.Admits() && (sure && id == who.Stay || !sure && !datedInEndedStay(who, draft)) {
+		arrives := draft.Kind == record.KindRegister && draft.Admits() && (!sure || id == who.Stay)
+		if arrives && !a.datedBeforeADischarge(key, draft) {
 			w.Body = withStay(w.Body, stays.New)
-		} else if sure {
+		} else if sure && !arrives {
 			w.Body = withStay(w.Body, id.String())
 		}
 	case answer == stays.New && draft.Kind != record.KindRegister:
@@ -58,14 +59,19 @@ func stayFor(who clinic.Summary, draft *record.Record) (id event.ID, sure bool) 
 	for dated && i > 0 && at < who.Stays[i].Arrived && at <= who.Stays[i-1].Left+record.CloseCare.Milliseconds() {
 		i--
 	}
-	return who.Stays[i].ID, true
+	overlaps := dated && i > 0 && at <= who.Stays[i-1].Left // its date is in two stays
+	return who.Stays[i].ID, !overlaps
 }
 
-// datedInEndedStay reports whether a draft is dated before the patient last left. Such a registration may be that stay's
-// paperwork, and its form does not ask, so it names no stay.
-func datedInEndedStay(who clinic.Summary, draft *record.Record) bool {
+// datedBeforeADischarge reports whether a draft is dated before any discharge on its chart, even a disputed one.
+// Such a registration may be that stay's paperwork, and its form does not ask, so it names no stay.
+func (a *App) datedBeforeADischarge(key string, draft *record.Record) bool {
 	at, dated := draft.Moment("at")
-	return dated && slices.ContainsFunc(who.Stays, func(s stays.Summary) bool { return at < s.Left })
+	if !dated {
+		return false
+	}
+	p, _ := a.site().Patient(key) // reading the chart cache cannot fail
+	return slices.ContainsFunc(record.History(p.Timeline).Of(record.KindDischarge), func(r *record.Record) bool { return at < r.At() })
 }
 
 // arrivalFor makes the registration that begins the stay which a draft is the first care of.
