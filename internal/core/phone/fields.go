@@ -16,8 +16,6 @@ func (p *Phone) fieldsOf(w event.Write, now clock.Now) event.Fields {
 	case p.link != nil && p.link.welcomed:
 	case p.mesh.InTouch():
 		flags |= event.NoServer | event.InTouch
-	default:
-		flags |= event.NoServer
 	}
 	return w.Fields().WithCircumstances(flags)
 }
