@@ -76,5 +76,4 @@ Each wristband was folded by 0.6.0 and by this release. The comparison was a thr
 | 20,000 ward stories, typed in 0.6.0's app | 26,472 | 232 left a board and 530 lost an order. Each is the truth, or is under To sort. No allergy was lost. |
 | 3,000 of 0.6.0's random histories, which have no truth | 13,168 | With nothing under To sort, 11 left every board, 114 left one, and 47 lost an order. No allergy was lost. |
 
-I read about twenty of the last row's. A second registration in another ward, by someone who had seen the first, now moves the patient where 0.6.0 raised `place`.
-An order on a wristband that is merged later now lapses with the other wristband's discharge, which is right for a mistyped number and may not be otherwise.
+[What an upgrade changes on the boards](both-releases.md) explains the last row, and the faults that it showed.
