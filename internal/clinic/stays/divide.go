@@ -176,7 +176,8 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	}
 	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
 	next := arrivals[0]
-	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (next == named && !c.caredBetween(previous, discharge, next) || previous == nil && c.opensChart(next)) {
+	atOneSitting := next == named && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
+	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (atOneSitting && !c.caredBetween(previous, discharge, next) || previous == nil && c.opensChart(next)) {
 		c.typedUp[discharge] = true
 		return 1
 	}
