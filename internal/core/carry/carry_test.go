@@ -130,3 +130,15 @@ func TestADamagedStretchIsNotVouchedForAgain(t *testing.T) {
 		t.Fatal("the second offer did not mend it")
 	}
 }
+
+// An author that has been out of reach sends its newest writes first, so each visit leaves chains that do not meet.
+func TestWritesOfBrokenChainsAreJoined(t *testing.T) {
+	s := carry.Open(memstore.New())
+	for from := uint32(1); from < 3000; from += 100 {
+		s.Add(arrival(1, event.Hash{}, from+68, from+99, "morphine"), ample)
+		s.Add(arrival(1, event.Hash{}, from, from+67, "morphine"), ample)
+	}
+	if got := readBack(t, s); got.Len() != 3000 || len(s.Items()) > 10 {
+		t.Fatalf("it has %v in %d records", got, len(s.Items()))
+	}
+}

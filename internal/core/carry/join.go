@@ -7,9 +7,9 @@ import (
 	"lifeboat/internal/model/pack"
 )
 
-// A write that came alone takes some 500 bytes, and about 35 in a long stretch. So short stretches are joined each time that
-// they add up to one of these lengths. No write is then compressed more than three times.
-var joinedLengths = []int{16, 256, 1024}
+// A write that came alone takes some 500 bytes, and about 26 in a long stretch. So short stretches are joined each time that
+// they add up to one of these lengths. No write is then compressed more than four times.
+var joinedLengths = []int{16, 256, 1024, 2048}
 
 // joinUpTo joins a stretch to the short ones that lead up to it, if together they are long enough.
 func (s *Store) joinUpTo(last Item) {
@@ -29,8 +29,8 @@ func (s *Store) joinUpTo(last Item) {
 	}
 }
 
-// leadingUpTo is the stretches of one chain that end with last, in order, as far back as each is shorter than length and
-// all fit in one stretch.
+// leadingUpTo is the consecutive stretches that end with last, in order, as far back as each is shorter than length and
+// all fit in one stretch. A rival is joined only within its chain, or two different stretches could come to have one key.
 func (s *Store) leadingUpTo(last Item, length int) []Item {
 	parts := []Item{last}
 	writes, bytes := last.IDs.Len(), int(last.BodyBytes)
@@ -40,7 +40,7 @@ func (s *Store) leadingUpTo(last Item, length int) []Item {
 		if it.IDs.At(0) != next.IDs.At(0) {
 			break
 		}
-		if !it.IDs.Precedes(next.IDs) || it.Head != next.Previous {
+		if !it.IDs.Precedes(next.IDs) || it.Head != next.Previous && (it.Rival || next.Rival) {
 			continue
 		}
 		writes += it.IDs.Len()

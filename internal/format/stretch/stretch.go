@@ -8,10 +8,12 @@
 // A stretch carries the head from before its first write, so it can be checked with no earlier write at hand. An author may
 // begin a chain at any write, from a head of zeros. Where one stretch goes on from another, anyone can join the two and keep
 // only the later signature. A holder thus stores two thousand writes under one signature, though each came with its own.
+// Where the author began a new chain, the joined stretch keeps the earlier signature too, in a Break.
 package stretch
 
 import (
 	"errors"
+	"slices"
 
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/model/event"
@@ -21,8 +23,10 @@ import (
 
 // Limits on one stretch. It may pass MaxBytes of bodies by its last write.
 const (
-	MaxWrites = 2048
-	MaxBytes  = 512 << 10
+	MaxWrites = 4096
+	MaxBytes  = 1 << 20
+	// MaxBreaks bounds the signatures that it takes to check one stretch.
+	MaxBreaks = 256
 	// MaxPacked bounds an encoded stretch. An honest author ends one long before that.
 	MaxPacked = 4 << 20
 )
@@ -41,6 +45,15 @@ type Stretch struct {
 	// Index and Bodies are the writes, as package codec packs them. If Locked is set, it has both, and they are empty.
 	Index, Bodies, Locked []byte
 	Signature             trust.Signature
+	Breaks                []Break
+}
+
+// A Break is a place inside a stretch where one chain ends and another begins.
+type Break struct {
+	_         struct{} `cbor:",toarray"`
+	To        uint32   // the counter of the earlier chain's last write
+	Signature trust.Signature
+	Next      *event.Hash // the head that the later chain goes on from, or nil for zeros
 }
 
 // A Chain is a stretch that is unpacked, and known to be its author's.
@@ -48,12 +61,13 @@ type Chain struct {
 	Events         []event.Event // at least one
 	Previous, Head event.Hash
 	Signature      trust.Signature
+	Breaks         []Break // in order
 }
 
 // Sign makes a chain of an author's consecutive writes, going on from a head.
 func Sign(site trust.Key, author trust.Secret, previous event.Hash, events []event.Event) Chain {
 	c := Chain{Events: events, Previous: previous, Head: headOf(previous, events)}
-	c.Signature = author.Sign(trust.ForStretch, c.message(site))
+	c.Signature = author.Sign(trust.ForStretch, message(site, c.IDs(), c.Head))
 	return c
 }
 
@@ -67,9 +81,23 @@ func headOf(head event.Hash, events []event.Event) event.Hash {
 // Digest is the hash of one write. Two writes are the same only if their digests are.
 func Digest(e *event.Event) event.Hash { return event.Digest(e.Append([]byte{'W'})) }
 
-func (c Chain) message(site trust.Key) []byte {
-	ids := c.IDs()
-	return pack.Encode([]any{site, ids.Phone, ids.Boot, ids.To, c.Head})
+func message(site trust.Key, ids Range, head event.Hash) []byte {
+	return pack.Encode([]any{site, ids.Phone, ids.Boot, ids.To, head})
+}
+
+// packHead leaves out a head of zeros, and unpackHead puts it back.
+func packHead(head event.Hash) *event.Hash {
+	if head == (event.Hash{}) {
+		return nil
+	}
+	return &head
+}
+
+func unpackHead(head *event.Hash) event.Hash {
+	if head == nil {
+		return event.Hash{}
+	}
+	return *head
 }
 
 // IDs names the chain's writes.
@@ -87,64 +115,100 @@ func (c Chain) BodyBytes() (bytes int) {
 	return bytes
 }
 
-// Join adds a chain that goes on from this one. It reports false, and changes nothing, if the other does not, or if the
+// Join adds a chain that has the very next writes. It reports false, and changes nothing, if the other does not, or if the
 // two would pass the limits on a stretch.
 func (c *Chain) Join(next Chain) bool {
-	fits := len(c.Events)+len(next.Events) <= MaxWrites && c.BodyBytes()+next.BodyBytes() <= MaxBytes
-	if !fits || next.Previous != c.Head || !c.IDs().Precedes(next.IDs()) {
+	breaks := slices.Clip(c.Breaks)
+	if next.Previous != c.Head {
+		breaks = append(breaks, Break{To: c.IDs().To, Signature: c.Signature, Next: packHead(next.Previous)})
+	}
+	breaks = append(breaks, next.Breaks...)
+	fits := len(c.Events)+len(next.Events) <= MaxWrites && c.BodyBytes()+next.BodyBytes() <= MaxBytes && len(breaks) <= MaxBreaks
+	if !fits || !c.IDs().Precedes(next.IDs()) {
 		return false
 	}
 	c.Events = append(c.Events, next.Events...)
 	c.Head = next.Head
 	c.Signature = next.Signature
+	c.Breaks = breaks
 	return true
 }
 
 // Pack compresses the chain.
 func (c Chain) Pack() Stretch {
-	s := Stretch{IDs: c.IDs(), Signature: c.Signature}
+	s := c.withoutWrites()
 	s.Index, s.Bodies = codec.EncodeEvents(c.Events, codec.Best)
-	if c.Previous != (event.Hash{}) {
-		s.Previous = &c.Previous
-	}
 	return s
+}
+
+func (c Chain) withoutWrites() Stretch {
+	return Stretch{IDs: c.IDs(), Previous: packHead(c.Previous), Signature: c.Signature, Breaks: c.Breaks}
 }
 
 // Open unpacks a stretch that is not locked. It checks that every write is well formed, and that the author signed them.
 func (s Stretch) Open(site, author trust.Key) (Chain, error) {
-	c, err := s.Unpack()
+	events, err := s.Events()
 	if err != nil {
 		return Chain{}, err
 	}
-	if !author.Signed(trust.ForStretch, c.message(site), c.Signature) {
-		return Chain{}, ErrForged
-	}
-	for i := range c.Events {
-		if c.Events[i].Check() != nil {
-			return Chain{}, ErrMalformed
-		}
-	}
-	return c, nil
+	return s.check(site, author, events)
 }
 
 // Unpack is Open for a stretch that was checked before it was stored.
 func (s Stretch) Unpack() (Chain, error) {
+	events, err := s.Events()
+	if err != nil {
+		return Chain{}, err
+	}
+	return s.chain(events, func(Range, event.Hash, trust.Signature) error { return nil })
+}
+
+// Events decodes the writes of a stretch that is not locked, and checks nothing.
+func (s Stretch) Events() ([]event.Event, error) {
 	if !s.IDs.Valid() || s.IDs.Len() > MaxWrites || s.Locked != nil {
-		return Chain{}, ErrMalformed
+		return nil, ErrMalformed
 	}
 	events, err := codec.DecodeEvents(s.Index, s.Bodies, s.IDs.Len(), MaxBytes+event.MaxBody)
 	if err != nil {
-		return Chain{}, ErrMalformed
+		return nil, ErrMalformed
 	}
+	return events, nil
+}
+
+func (s Stretch) check(site, author trust.Key, events []event.Event) (Chain, error) {
+	for i := range events {
+		if events[i].Check() != nil {
+			return Chain{}, ErrMalformed
+		}
+	}
+	return s.chain(events, func(ids Range, head event.Hash, signature trust.Signature) error {
+		if !author.Signed(trust.ForStretch, message(site, ids, head), signature) {
+			return ErrForged
+		}
+		return nil
+	})
+}
+
+// chain hashes the stretch's writes, and calls verify at each break and at the end.
+func (s Stretch) chain(events []event.Event, verify func(Range, event.Hash, trust.Signature) error) (Chain, error) {
 	for i := range events {
 		if events[i].ID != s.IDs.At(s.IDs.From+uint32(i)) {
 			return Chain{}, ErrMalformed
 		}
 	}
-	c := Chain{Events: events, Signature: s.Signature}
-	if s.Previous != nil {
-		c.Previous = *s.Previous
+	c := Chain{Events: events, Previous: unpackHead(s.Previous), Signature: s.Signature, Breaks: s.Breaks}
+	ids, previous := s.IDs, c.Previous
+	for _, end := range append(slices.Clip(s.Breaks), Break{To: s.IDs.To, Signature: s.Signature}) {
+		ids.To = end.To
+		if ids.To < ids.From || ids.To > s.IDs.To || len(s.Breaks) > MaxBreaks {
+			return Chain{}, ErrMalformed
+		}
+		c.Head = headOf(previous, events[:ids.Len()])
+		if err := verify(ids, c.Head, end.Signature); err != nil {
+			return Chain{}, err
+		}
+		events = events[ids.Len():]
+		ids.From, previous = ids.To+1, unpackHead(end.Next)
 	}
-	c.Head = headOf(c.Previous, events)
 	return c, nil
 }

@@ -33,8 +33,8 @@ func writes(from, to uint32) (events []event.Event) {
 
 func TestJoinedStretchesNeedOnlyTheLastSignature(t *testing.T) {
 	chain := stretch.Sign(site, author, event.Hash{}, writes(5, 6))
-	if chain.Join(stretch.Sign(site, author, event.Hash{}, writes(7, 7))) || chain.Join(stretch.Sign(site, author, chain.Head, writes(8, 8))) {
-		t.Fatal("it joined a stretch of another chain, or across a hole")
+	if chain.Join(stretch.Sign(site, author, chain.Head, writes(8, 8))) {
+		t.Fatal("it joined across a hole")
 	}
 	if !chain.Join(stretch.Sign(site, author, chain.Head, writes(7, 40))) {
 		t.Fatal("it did not join the next stretch")
@@ -45,9 +45,30 @@ func TestJoinedStretchesNeedOnlyTheLastSignature(t *testing.T) {
 	}
 }
 
+func TestEveryChainOfAJoinedStretchIsChecked(t *testing.T) {
+	forger, _ := trust.NewSecret(rand.NewChaCha8([32]byte{2}))
+	for forged := range uint32(4) {
+		sign := func(n uint32) stretch.Chain {
+			if n == forged {
+				return stretch.Sign(site, forger, event.Hash{}, writes(n, n))
+			}
+			return stretch.Sign(site, author, event.Hash{byte(n % 2)}, writes(n, n))
+		}
+		chain := sign(1)
+		if !chain.Join(sign(2)) || !chain.Join(sign(3)) {
+			t.Fatal("it did not join across a break")
+		}
+		if _, err := chain.Pack().Open(site, author.Key()); (err == nil) != (forged == 0) {
+			t.Errorf("with write %d forged: %v", forged, err)
+		}
+	}
+}
+
 func TestNoChangedBitGivesOtherWrites(t *testing.T) {
-	want := writes(3, 4)
-	data := pack.Encode(stretch.Sign(site, author, event.Hash{9}, want).Pack())
+	want := writes(3, 5)
+	joined := stretch.Sign(site, author, event.Hash{9}, writes(3, 4))
+	joined.Join(stretch.Sign(site, author, event.Hash{}, writes(5, 5)))
+	data := pack.Encode(joined.Pack())
 	for bit := range 8 * len(data) {
 		altered := bytes.Clone(data)
 		altered[bit/8] ^= 1 << (bit % 8)
