@@ -78,7 +78,7 @@ Another model that wrote none of them read the later changes, and the two lists 
 | Listed as still looser | Verdict |
 | --- | --- |
 | K49 | **Strict again.** Nothing showed that a second is wrong for a disk that syncs in 100 ms: three commits in a row take 600 ms. The timed test is back, as an expected failure. |
-| `clinic/namedmoves_test.go` | **Not shown wrong.** An order that is due in the whole chart is neither due nor unknown once the move's body is missing. A gap must make it unknown. The older question still failed at 71b4fec6. |
+| `clinic/namedmoves_test.go` | **Not shown wrong.** An order that is due in the whole chart is neither due nor unknown once the move's body is missing. A gap must make it unknown. The older question still failed at 71b4fec6. The fold now gives such an order as unknown, and the test asks that question again. |
 | K35 | Shown wrong. Its file has the attempt: passing two hung handshakes in 10 s shuts a phone out of a server whose handshakes take 7 s, which another test forbids. |
 | K5, K15, K17, K42, N353, N354 | Shown wrong. Each file gives two histories that no node can tell apart, and that need opposite answers. |
 | K46 | Shown wrong while any other body of the run is lost. Where all come back, a mismatch could be found, and could not be laid to one body. The checkpoint still finds it. |

@@ -105,7 +105,7 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				basis.Superseded = append(basis.Superseded, supersededBy(draft.Kind, records)...)
 				basis.Charts = append(basis.Charts, p.chainsReadFor(draft)...)
 			}
-			always = p.Of(record.KindMerge, record.KindSplit) // any write is doubted that had not seen those
+			always = p.ties() // any write is doubted that had not seen those
 			if discharge := p.stays.LastDischarge(); discharge != nil {
 				always = append(always, discharge)
 			}
@@ -142,4 +142,16 @@ func (p person) toName(draft *record.Record, weighed record.History) record.Hist
 		return append(p.stays.Last().Records.Of(stays.Kinds...), weighed...)
 	}
 	return weighed
+}
+
+// ties gives the merges and splits that stand, and the corrections that have undone others.
+func (p person) ties() record.History {
+	undone := map[event.ID]bool{}
+	for _, r := range p.History {
+		if r.Struck && (r.Kind == record.KindMerge || r.Kind == record.KindSplit) {
+			undone[r.ID] = true
+		}
+	}
+	undoing := slices.DeleteFunc(p.family.All.Of(record.KindCorrection), func(r *record.Record) bool { return !undone[r.Ref("target")] })
+	return append(undoing, p.Of(record.KindMerge, record.KindSplit)...)
 }

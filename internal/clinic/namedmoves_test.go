@@ -24,10 +24,10 @@ func TestAMoveThatIsOnlyNamedLeavesLaterCareToSort(t *testing.T) {
 		story(s)
 		s.Now = s.Now.Add(day)
 		s.Write(3, "P", "move", `{"bed":"2"}`)
+		whole := patient(t, s, "P")
 		s.Entries[6].Body = nil
 		p := patient(t, s, "P")
 		equal(t, name, []any{p.InCare(), len(p.ToSort), p.Missing}, []any{true, 1, 1})
-		orderedSince := p.Orders[1:]
-		equal(t, name+": orders on the board", len(p.DueUnknown), len(orderedSince))
+		equal(t, name+": orders on the board", len(p.DueUnknown), len(whole.Due)+len(whole.DueUnknown))
 	}
 }

@@ -13,49 +13,43 @@ import (
 // The two must agree: a record counts as overlooked only by an author who would have named it.
 
 // BearingOn gives the records that a draft is weighed against, the most important last. For an order or a dose they are the
-// allergies and its own drug's latest doses, and for an order that drug's open orders too. For an allergy they are each drug's last dose.
+// allergies and some of its own drug's doses, and for an order that drug's open orders too. For an allergy they are each drug's last dose.
 func (l *List) BearingOn(draft *record.Record) (records record.History) {
-	if draft.Kind != record.KindOrder && draft.Kind != record.KindDose {
+	if draft.Kind == record.KindAllergy {
 		for _, key := range slices.Sorted(maps.Keys(l.given)) {
 			records = append(records, record.Tail(l.given[key], 1)[0].record)
 		}
 		return records
 	}
-	key := l.drugKeyOf(draft)
+	key, infusion := l.table.drug(DrugOf(draft)).key, false
+	if o := cmp.Or(l.byID[draft.Ref("stop")], l.byID[OrderOf(draft)]); o != nil {
+		key, infusion = o.drugKey, o.Shape == Infusion
+	}
 	var doses record.History
 	for _, d := range l.doses {
-		if slices.Contains(d.drugKeys(), key) {
-			doses = append(doses, d.record)
+		if !slices.Contains(d.drugKeys(), key) {
+			continue
 		}
-	}
-	for _, a := range l.allergies {
-		if a.record.Kind == record.KindAllergy {
-			records = append(records, a.record)
+		doses = append(doses, d.record)
+		sameSlot := draft.Field("due") != "" && d.Order == OrderOf(draft) && d.record.Field("due") == draft.Field("due")
+		mayBeItsOwn := d.order == nil && draft.Kind == record.KindOrder
+		if sameSlot || mayBeItsOwn || infusion { // each start or pause of an infusion is weighed against all the others
+			records = append(records, d.record)
 		}
 	}
 	records = append(records, l.chart.Knowledge.Unreplaced(record.Tail(doses, record.LeastReach).InHistoryOrder())...)
-	// A dose from paper is weighed against those on either side of its time, and any dose against those in its slot.
-	next := sort.Search(len(doses), func(i int) bool { return doses[i].At() > draft.At() })
-	for i, d := range doses {
-		inSlot := draft.Field("due") != "" && d.Field("due") == draft.Field("due") && OrderOf(d) == OrderOf(draft)
-		if i == next-1 || i == next || inSlot {
-			records = append(records, d)
-		}
+	given := l.given[key]
+	next := sort.Search(len(given), func(i int) bool { return given[i].At > draft.At() })
+	for _, d := range given[max(next-1, 0):min(next+1, len(given))] { // those on either side of its time
+		records = append(records, d.record)
 	}
+	records = append(records, l.chart.History.Of(record.KindAllergy)...)
 	for _, o := range l.byDrug[key] {
 		if o.Open() && draft.Kind == record.KindOrder && !draft.Stops() {
 			records = append(records, o.record)
 		}
 	}
 	return records
-}
-
-// drugKeyOf gives the drug of an order, a stop or a dose that is not on the list yet.
-func (l *List) drugKeyOf(r *record.Record) string {
-	if o := cmp.Or(l.byID[r.Ref("stop")], l.byID[OrderOf(r)]); o != nil {
-		return o.drugKey
-	}
-	return l.table.drug(DrugOf(r)).key
 }
 
 // Overlooked reports whether a colleague acted without an allergy or a dose before any server had it. For an allergy, that

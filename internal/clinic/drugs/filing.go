@@ -164,5 +164,6 @@ func (l *List) fitOf(d *dose, o *order) fit {
 // or must have been wrong, since the dose's author had seen an order that it says was not yet written.
 func (l *List) clocksMayMislead(dose, order *record.Record) bool {
 	k := l.chart.Knowledge
-	return k.MayBeLater(dose, order) || order.Time >= dose.Time+minute && k.WroteAfter(dose, order)
+	jumped := order.At()-dose.At() > record.CloseCare.Milliseconds() && k.MayBeLater(dose, order)
+	return jumped || order.Time >= dose.Time+minute && k.WroteAfter(dose, order)
 }

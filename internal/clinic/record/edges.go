@@ -17,6 +17,9 @@ func (r *Record) Names(other *Record) bool { return r.Entry.Fields.HasEdgeTo(oth
 // inCausalOrder moves each record after those that it names, where a wrong clock has put it before them.
 // The result may be h itself.
 func (h History) inCausalOrder() History {
+	if !slices.ContainsFunc(h, func(r *Record) bool { return r.Entry.Fields != "" }) {
+		return h
+	}
 	named := map[event.ID]bool{}
 	for _, r := range h {
 		if named[r.ID] {
@@ -81,7 +84,7 @@ func (r *Record) Before(other *Record) bool {
 // inFoldOrder sorts a chain by Before, so that it reads the same before and after its records are stamped, in any order.
 func (h History) inFoldOrder() History {
 	if !slices.ContainsFunc(h, (*Record).waited) {
-		return h
+		return h.inCausalOrder()
 	}
 	// Each phone's stamped records keep their order, and so do each boot's unstamped ones.
 	lanes := map[event.ID]History{}

@@ -28,6 +28,9 @@ func File(h record.History, k record.Knowledge) *Chart {
 		if r.Struck {
 			continue
 		}
+		if r.Missing && r.Kind == record.KindMove {
+			c.missingMoves = append(record.Tail(c.missingMoves, record.LeastReach), r)
+		}
 		at, sure := c.periodOf(r, periods)
 		for c.outlasts(r, periods[at].Discharge) {
 			at, sure = at+1, false

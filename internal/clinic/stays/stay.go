@@ -71,15 +71,16 @@ type Chart struct {
 	Death *record.Record
 
 	timing
-	history   record.History
-	names     names
-	bounds    map[*record.Record]int   // the period that each arrival begins, and each discharge ends
-	stayOf    map[*record.Record]*Stay // only for the records that are not in the last stay
-	unfiled   map[*record.Record]bool
-	disputes  []dispute
-	isSettled func(*record.Record) bool // see settled
-	careTimes []int64                   // see lastCareBefore
-	placed    map[string]bool           // the wristbands that have a registration, a move or a discharge
+	history      record.History
+	names        names
+	bounds       map[*record.Record]int   // the period that each arrival begins, and each discharge ends
+	stayOf       map[*record.Record]*Stay // only for the records that are not in the last stay
+	unfiled      map[*record.Record]bool
+	disputes     []dispute
+	missingMoves record.History            // the last few whose bodies are not here
+	isSettled    func(*record.Record) bool // see settled
+	careTimes    []int64                   // see lastCareBefore
+	placed       map[string]bool           // the wristbands that have a registration, a move or a discharge
 
 	landmarked map[string]bool // see hasLandmark
 }
@@ -98,14 +99,18 @@ func (c *Chart) InLast(r *record.Record) bool { return c.stayOf[r] == nil }
 // End gives the discharge or the death that ended a record's stay. It is nil while the stay lasts, and for a record
 // that is under To sort.
 func (c *Chart) End(r *record.Record) *record.Record {
-	if c.unfiled[r] {
+	if c.Unfiled(r) {
 		return nil
 	}
 	return cmp.Or(c.stayOf[r], c.Last()).Discharge
 }
 
-// Unfiled reports whether a record is under To sort.
-func (c *Chart) Unfiled(r *record.Record) bool { return c.unfiled[r] }
+// Unfiled reports whether a record is under To sort, or is in a stay whose discharge a missing move may dispute.
+func (c *Chart) Unfiled(r *record.Record) bool {
+	end := cmp.Or(c.stayOf[r], c.Last()).Discharge
+	mayDispute := func(move *record.Record) bool { return c.Unaware(move, end) }
+	return c.unfiled[r] || end != nil && c.Death == nil && slices.ContainsFunc(c.missingMoves, mayDispute) && end == c.LastDischarge()
+}
 
 // Summaries gives the summary of each stay.
 func (c *Chart) Summaries() []Summary {
