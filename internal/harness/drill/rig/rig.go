@@ -91,6 +91,7 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	cfg.WrapStore = func(st store.Store) store.Store {
 		d := &disk{Store: st, rig: r}
 		r.store.Store(d)
+		d.fill(r.settings.Load().DiskFull) // it may have been set while the server waited for its key
 		return d
 	}
 	return r, nil

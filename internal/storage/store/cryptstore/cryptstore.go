@@ -34,11 +34,13 @@ func New(inner store.Store, secret [32]byte) *Store {
 }
 
 // Put implements store.Store.
-func (s *Store) Put(key string, value []byte) {
+func (s *Store) Put(key string, value []byte) { s.Store.Put(key, s.seal(key, value)) }
+
+func (s *Store) seal(key string, value []byte) []byte {
 	sealed := make([]byte, prefix, len(value)+added)
 	sealed[0] = version
 	_, _ = rand.Read(sealed[1:]) // never fails
-	s.Store.Put(key, s.aead.Seal(sealed, sealed[1:], value, []byte(key)))
+	return s.aead.Seal(sealed, sealed[1:], value, []byte(key))
 }
 
 // Get implements store.Store. A value that was altered, moved, or sealed with another secret is damaged.

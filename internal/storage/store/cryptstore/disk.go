@@ -130,9 +130,11 @@ func (d *Disk) isPlain(key string) bool {
 
 // Put implements store.Store.
 func (d *Disk) Put(key string, value []byte) {
+	inner := encryptedPrefix + key
+	sealed := d.encrypted.seal(inner, value)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.encrypted.Put(encryptedPrefix+key, value)
+	d.inner.Put(inner, sealed)
 	d.dropPlain(key)
 }
 
