@@ -36,16 +36,26 @@ func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 // onAskSymbols hands over the shares of some positions. A share's proof crosses only if a block has failed to decode.
 func (p *Phone) onAskSymbols(now clock.Now, m *wire.AskSymbols) {
 	var answer wire.Symbols
-	for _, it := range p.sharesOf(m.Spans, m.Layer) {
-		s, err := p.readShare(it)
-		if err != nil {
-			continue
+	size := 0
+	for i, page := range m.Pages {
+		if i >= wire.MaxPagesAsked || size > wire.MaxTransfer/4 || !p.reads.allows(len(answer.Shares)) {
+			answer.Skipped = len(m.Pages) - i
+			break
 		}
-		if !m.Proofs {
-			s.Proof = nil
+		for _, it := range p.sharesOf(page.Spans, m.Layer) {
+			s, err := p.readShare(it)
+			if err != nil {
+				continue
+			}
+			if !m.Proofs {
+				s.Proof = nil
+			}
+			s = s.First(max(page.Count, 1))
+			answer.Shares = append(answer.Shares, s)
+			size += len(s.Symbols)
 		}
-		answer.Shares = append(answer.Shares, s.First(max(m.Count, 1)))
 	}
+	p.reads.note(now, len(answer.Shares))
 	p.answer(now, m.Read, &answer)
 }
 

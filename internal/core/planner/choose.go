@@ -53,7 +53,7 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 			continue
 		}
 		piece, open := c.pieceFor(w, streaming)
-		piece.Stage = w.stage
+		piece.Stage, piece.want = w.stage, w
 		h := piece.Holder
 		switch {
 		case !open:
@@ -65,7 +65,9 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 			return Piece{}, false // the cable will soon be free, and is far quicker than the air
 		}
 		wants--
-		if !streaming && (w.coded || piece.Level != run.Sliced) {
+		if !streaming && w.coded {
+			visits += len(c.holders)
+		} else if !streaming && piece.Level != run.Sliced {
 			visits += len(w.holders)
 		}
 	}
@@ -85,14 +87,14 @@ func (c *chooser) inTail(page event.Span) bool {
 // The piece has no holder if it has to wait.
 func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 	coming := c.coming[w.page]
-	if slices.ContainsFunc(coming, func(p Piece) bool { return !w.admits(p) }) {
+	if !w.admitsAll(coming) {
 		return Piece{}, false
 	}
-	if w.holders == nil {
-		w.holders = slices.DeleteFunc(slices.Clone(c.holders), func(h *Holder) bool { return !h.hasAnyOf(w.page, w.coded) })
-	}
 	if w.coded {
-		return c.symbolsFor(w, coming, streaming)
+		return c.symbolsFor(w, streaming)
+	}
+	if w.holders == nil {
+		w.holders = slices.DeleteFunc(slices.Clone(c.holders), func(h *Holder) bool { return !h.Holdings.Index.Overlaps(w.page) })
 	}
 	for _, level := range w.levels {
 		need := c.need(w.page, level)
@@ -127,34 +129,58 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 	return Piece{}, false
 }
 
-// symbolsFor asks any holder for as many of its symbols as are still lacking.
-func (c *chooser) symbolsFor(w *want, coming []Piece, streaming bool) (piece Piece, open bool) {
-	layer, need, lacking := c.library.Symbols(w.page, w.levels[0])
-	for _, p := range coming {
-		if p.Layer == layer {
-			lacking -= p.fresh
+// A lack is how many more symbols must be asked for, to decode some positions of one page.
+type lack struct {
+	layer   share.Layer
+	need    event.Spans
+	symbols int
+	coming  []Piece
+}
+
+// lackOf leaves out the symbols that are on their way.
+func (p *Planner) lackOf(w *want) lack {
+	layer, need, symbols := p.library.Symbols(w.page, w.levels[0])
+	if len(need) == 0 {
+		return lack{}
+	}
+	coming := p.coming[w.page]
+	for i := range coming {
+		if coming[i].Layer == layer {
+			symbols -= coming[i].fresh
 		}
 	}
-	if len(need) == 0 || lacking <= 0 {
+	return lack{layer: layer, need: need, symbols: symbols, coming: coming}
+}
+
+// symbolsFrom is the piece that asks a holder for as many of its symbols as are lacking. It is zero if the holder has none to add.
+func (p *Planner) symbolsFrom(h *Holder, l lack) Piece {
+	for i := range l.coming {
+		if l.coming[i].Holder.Number == h.Number && l.coming[i].Layer == l.layer {
+			return Piece{}
+		}
+	}
+	taken, fresh := p.symbolsOf(h, l.need, l.layer)
+	if fresh = min(fresh, l.symbols); fresh <= 0 {
+		return Piece{}
+	}
+	return Piece{Holder: h, Spans: l.need, Layer: l.layer, Count: min(taken+fresh, share.Half), fresh: fresh}
+}
+
+// symbolsFor is pieceFor, for a want that is to be met from symbols.
+func (c *chooser) symbolsFor(w *want, streaming bool) (piece Piece, open bool) {
+	lack := c.lackOf(w)
+	if lack.symbols <= 0 {
 		return Piece{}, false
 	}
-	among := w.holders
+	among := c.holders
 	if streaming {
 		among = c.streaming
 	}
-	h := c.best(among, 1, func(h *Holder) int {
-		if slices.ContainsFunc(coming, func(p Piece) bool { return p.Holder.Number == h.Number && p.Layer == layer }) {
-			return 0
-		}
-		_, fresh := c.symbolsOf(h, need, layer)
-		return min(fresh, 1)
-	})
+	h := c.best(among, 1, func(h *Holder) int { return min(c.symbolsFrom(h, lack).fresh, 1) })
 	if h == nil {
 		return Piece{}, true
 	}
-	taken, fresh := c.symbolsOf(h, need, layer)
-	fresh = min(fresh, lacking)
-	return Piece{Holder: h, Spans: need, Layer: layer, Count: min(taken+fresh, share.Half), fresh: fresh}, true
+	return c.symbolsFrom(h, lack), true
 }
 
 // symbolsOf is the most of a holder's symbols that have come for any needed block, and the most that it has yet to give

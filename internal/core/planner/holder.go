@@ -51,13 +51,6 @@ func (h *Holder) Slow() bool { return h.Slowness > 1 }
 // full reports whether the holder has as many answers in hand as it keeps.
 func (h *Holder) full() bool { return h.active >= wire.MaxAnswers }
 
-func (h *Holder) hasAnyOf(page event.Span, coded bool) bool {
-	if coded {
-		return h.Shares.Overlaps(page)
-	}
-	return h.Holdings.Index.Overlaps(page)
-}
-
 func (h *Holder) offer(need event.Spans, level run.Parts) event.Spans {
 	if !h.Ready {
 		return nil
@@ -73,7 +66,9 @@ func (h *Holder) offer(need event.Spans, level run.Parts) event.Spans {
 }
 
 func (h *Holder) finished(piece Piece, outcome Outcome) {
-	h.active--
+	if !piece.joined {
+		h.active--
+	}
 	switch {
 	case outcome == Useless && piece.Coded():
 		h.failedCoded[piece.Layer] = h.failedCoded[piece.Layer].Union(piece.Spans)

@@ -3,6 +3,7 @@
 // A survey lists what the server wants of each page and some ready holder can give (survey.go). The wants are in the
 // order of their stages: first what few phones hold, then what opened charts and those in use need, then the rest.
 // A want is met by one holder's plain copy, by slices, or by any holders' symbols (choose.go).
+// One request takes a holder's symbols of many pages (batch.go).
 //
 // Its invariants:
 //  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
@@ -57,7 +58,7 @@ type Links interface {
 	Streaming(*Holder) bool
 }
 
-// A Piece is one request to one holder, within one page.
+// A Piece is what one holder is asked for of one page.
 type Piece struct {
 	Holder  *Holder
 	Stage   Stage
@@ -67,6 +68,9 @@ type Piece struct {
 	Layer   share.Layer
 	Count   int // of the holder's first symbols
 	fresh   int // how many of those have not come before
+
+	want   *want
+	joined bool // it was added to the request for another piece
 }
 
 // Page is the page that the piece is of.
@@ -101,9 +105,10 @@ const (
 // A Planner is the wants, and the pieces that are on their way.
 type Planner struct {
 	library Library
-	holders []*Holder // those that were ready at the last survey
-	wired   []*Holder // those of them on a cable
-	queue   []*want   // the most urgent first
+	holders []*Holder              // those that were ready at the last survey
+	wired   []*Holder              // those of them on a cable
+	queue   []*want                // the most urgent first
+	byPage  map[event.Span][]*want // the same wants
 	coming  map[event.Span][]Piece
 	// cut is the holder that was first cut off in each page. It can go on where it stopped, while another holder may have
 	// the page as other bytes, and would start again.
@@ -117,7 +122,7 @@ type Planner struct {
 
 // New makes a planner with nothing to do.
 func New(library Library) *Planner {
-	return &Planner{library: library, coming: map[event.Span][]Piece{}, cut: map[event.Span]*Holder{}}
+	return &Planner{library: library, byPage: map[event.Span][]*want{}, coming: map[event.Span][]Piece{}, cut: map[event.Span]*Holder{}}
 }
 
 // Next is the most urgent piece that a holder is free to send. Until the roll call has settled, which is when most phones have
@@ -187,7 +192,7 @@ func (p *Planner) start(piece Piece) {
 	p.turn++
 }
 
-// Done ends a request.
+// Done ends the request for a piece.
 func (p *Planner) Done(piece Piece, outcome Outcome) {
 	page := piece.Page()
 	i := slices.IndexFunc(p.coming[page], func(other Piece) bool { return other.Holder == piece.Holder && other.Layer == piece.Layer })
@@ -209,13 +214,22 @@ func (p *Planner) Done(piece Piece, outcome Outcome) {
 
 // Review drops those of a page's wants for which no ready holder has anything more.
 func (p *Planner) Review(page event.Span) {
-	p.queue = slices.DeleteFunc(p.queue, func(w *want) bool {
-		spent := w.page == page && p.spent(w)
-		if spent && w.stage != Spare && len(p.need(page, w.levels[0])) > 0 {
+	p.byPage[page] = slices.DeleteFunc(p.byPage[page], func(w *want) bool {
+		if !p.spent(w) {
+			return false
+		}
+		if w.stage != Spare && len(p.need(page, w.levels[0])) > 0 {
 			p.stale = true
 		}
-		return spent
+		i := slices.Index(p.queue, w)
+		p.queue = slices.Delete(p.queue, i, i+1)
+		return true
 	})
+}
+
+func (p *Planner) enqueue(w *want) {
+	p.queue = append(p.queue, w)
+	p.byPage[w.page] = append(p.byPage[w.page], w)
 }
 
 // Stale reports whether a want has run out before it was met. Each goes by one form, plain or coded, so only a survey

@@ -31,12 +31,16 @@ const (
 	fewBodies = 128
 )
 
-// admits reports whether more can be asked for a want while a piece of its page is on its way.
-func (w *want) admits(p Piece) bool {
-	if w.coded {
-		return p.Coded()
+// admitsAll reports whether more can be asked for a want while some pieces of its page are on their way.
+// Those are all of one form, so the first speaks for the rest.
+func (w *want) admitsAll(coming []Piece) bool {
+	switch {
+	case len(coming) == 0:
+		return true
+	case w.coded:
+		return coming[0].Coded()
 	}
-	return p.Level == run.Sliced
+	return coming[0].Level == run.Sliced
 }
 
 // sliceFor is pieceFor, for a page that no holder has whole.

@@ -47,7 +47,7 @@ type want struct {
 	stage  Stage
 	coded  bool // it is to be met from symbols
 	sole   bool // one holder alone has it
-	// holders is those with anything of the page. It is worked out when it is first needed.
+	// holders is those with a plain copy of any of the page. It is worked out when it is first needed.
 	holders []*Holder
 }
 
@@ -109,6 +109,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
 	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.Wired })
 	p.queue = nil
+	clear(p.byPage)
 	p.shortfalls = nil
 	p.stale = false
 	pieces := slices.Collect(extent.ByPage())
@@ -220,12 +221,12 @@ func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 			p.shortfalls = append(p.shortfalls, shortfall{page: w.page, level: level, phones: phones})
 		}
 		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
-			p.queue = append(p.queue, spare)
+			p.enqueue(spare)
 		}
 	}
 	wanted := func(level run.Parts) bool { return len(AtLevel(offered.any, level).Within(w.page)) > 0 }
 	if (w.coded || slices.ContainsFunc(w.levels, wanted)) && !p.spent(w) {
-		p.queue = append(p.queue, w)
+		p.enqueue(w)
 	}
 }
 

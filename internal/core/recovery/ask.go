@@ -69,16 +69,30 @@ func (f *Fetcher) Help(o Opening, u *transfer.Upload, bringing planner.Piece) (p
 	return f.Planner.Second(bringing, helpers{o, u})
 }
 
-// Request is the message that asks for a piece. It says what parts of the page are here, so that only the rest is sent.
-func (f *Fetcher) Request(piece planner.Piece, first wire.Read) wire.Message {
-	page := piece.Page()
-	if piece.Coded() {
-		ask := &wire.AskSymbols{Read: first, Spans: symbolSpans(piece), Layer: piece.Layer, Count: piece.Count, Proofs: f.NeedsProofs(piece)}
-		if ask.Proofs {
-			ask.Count = share.Half // a phone whose proof fails is not asked twice, and any of its symbols may be needed
-		}
-		return ask
+// Batch adds to a piece that Next has returned those that can share its request. Symbols that need proofs go alone.
+func (f *Fetcher) Batch(first planner.Piece, doneListening bool) []planner.Piece {
+	return f.Planner.Batch(first, f.mostReported || doneListening, func(piece planner.Piece) bool { return !f.NeedsProofs(piece) })
+}
+
+// Request is the message that asks for one piece, or for a batch of symbols.
+func (f *Fetcher) Request(pieces []planner.Piece, first wire.Read) wire.Message {
+	if !pieces[0].Coded() {
+		return f.requestRuns(pieces[0], first)
 	}
+	ask := &wire.AskSymbols{Read: first, Layer: pieces[0].Layer, Proofs: f.NeedsProofs(pieces[0])}
+	for _, piece := range pieces {
+		page := wire.SymbolsOfPage{Spans: symbolSpans(piece), Count: piece.Count}
+		if ask.Proofs {
+			page.Count = share.Half // a phone whose proof fails is not asked twice, and any of its symbols may be needed
+		}
+		ask.Pages = append(ask.Pages, page)
+	}
+	return ask
+}
+
+// requestRuns says what parts of the page are here, so that only the rest is sent.
+func (f *Fetcher) requestRuns(piece planner.Piece, first wire.Read) wire.Message {
+	page := piece.Page()
 	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart, Portion: piece.Portion}
 	for _, it := range f.History.Runs.InPage(page) {
 		partOfPage := it.Parts.Has(run.Paged) && !it.Parts.Has(run.Whole)

@@ -29,13 +29,29 @@ func (f *Fetcher) NeedsProofs(piece planner.Piece) bool {
 	return piece.Coded() && f.Pile.Suspect(piece.Page(), piece.Layer)
 }
 
-// SymbolBytes is about the size of the answer to a piece that is symbols, or zero until others of its block have come.
-// At a large site a phone has only a few kilobytes of each page.
-func (f *Fetcher) SymbolBytes(piece planner.Piece) int {
-	if !piece.Coded() || piece.Layer == share.Large || f.NeedsProofs(piece) {
-		return 0
+// SymbolBytes is about the size of the answer to some pieces that are symbols, or zero until others of each block have
+// come. At a large site a phone has only a few kilobytes of each page.
+func (f *Fetcher) SymbolBytes(pieces []planner.Piece) (bytes int) {
+	for _, piece := range pieces {
+		width := f.Pile.Width(piece.Page(), piece.Layer)
+		if !piece.Coded() || piece.Layer == share.Large || f.NeedsProofs(piece) || width == 0 {
+			return 0
+		}
+		bytes += piece.Count * width
 	}
-	return piece.Count * f.Pile.Width(piece.Page(), piece.Layer)
+	return bytes
+}
+
+// ByPage sorts the shares of an answer by their pages.
+func ByPage(shares []share.Share) map[event.Span][]share.Share {
+	pages := map[event.Span][]share.Share{}
+	for _, sh := range shares {
+		if sh.Valid() {
+			page := sh.Block.Span.Page()
+			pages[page] = append(pages[page], sh)
+		}
+	}
+	return pages
 }
 
 // TakeSymbols piles up the shares that a phone was asked for, and reports whether any was new. They are checked once

@@ -70,7 +70,7 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 	case len(a.marks) > 0:
 		return &wire.AskExcluded{Read: first, Marks: a.marks}
 	case a.layer != nil:
-		return &wire.AskSymbols{Read: first, Spans: a.spans, Layer: *a.layer, Count: share.Half, Proofs: true}
+		return &wire.AskSymbols{Read: first, Pages: []wire.SymbolsOfPage{{Spans: a.spans, Count: share.Half}}, Layer: *a.layer, Proofs: true}
 	}
 	return &wire.Ask{Read: first, Spans: a.spans, Level: a.level}
 }

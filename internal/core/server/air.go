@@ -41,10 +41,14 @@ func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
 	switch {
 	case u.carried != nil:
 		t.s.writes.holders.Reset(u.session)
-	case u.isHistory() && cut:
-		t.s.rebuild.planner.Done(u.piece, planner.Cut)
 	case u.isHistory():
-		t.s.rebuild.planner.Done(u.piece, planner.Abandoned)
+		outcome := planner.Abandoned
+		if cut {
+			outcome = planner.Cut
+		}
+		for _, piece := range u.pieces {
+			t.s.rebuild.planner.Done(piece, outcome)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -38,53 +39,68 @@ func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duratio
 		return 0
 	}
 	opening := recovery.Opening{Now: s.now.Mono, Transfers: s.air.transfers, Medium: m, Kind: kind}
-	if piece, ok := s.rebuild.fetcher.Next(opening, s.terms.Last() != 0 || s.cfg.Rehearsal != nil); ok {
-		return s.askPiece(piece, nil)
+	doneListening := s.terms.Last() != 0 || s.cfg.Rehearsal != nil
+	if piece, ok := s.rebuild.fetcher.Next(opening, doneListening); ok {
+		return s.askPieces(s.rebuild.fetcher.Batch(piece, doneListening), nil)
 	}
 	if u := s.air.transfers.Longest(m, kind); u != nil {
-		if piece, ok := s.rebuild.fetcher.Help(opening, u, uploadOf(u).piece); ok {
-			return s.askPiece(piece, u)
+		if piece, ok := s.rebuild.fetcher.Help(opening, u, uploadOf(u).pieces[0]); ok {
+			return s.askPieces([]planner.Piece{piece}, u)
 		}
 	}
 	return 0
 }
 
-// askPiece asks for a piece, or for help with the one that another upload is bringing.
-func (s *Server) askPiece(piece planner.Piece, helped *transfer.Upload) time.Duration {
+// askPieces asks one holder for some pieces, or for help with the one that another upload is bringing.
+func (s *Server) askPieces(pieces []planner.Piece, helped *transfer.Upload) time.Duration {
+	piece := pieces[0]
 	c := clients.Of(piece.Holder).Session
-	u := &upload{session: c, piece: piece, proofs: s.rebuild.fetcher.NeedsProofs(piece)}
+	u := &upload{session: c, pieces: pieces, proofs: s.rebuild.fetcher.NeedsProofs(piece)}
 	u.Helps = helped
 	kind := transfer.History
 	if piece.Stage == planner.Tail || helped != nil && helped.Kind == transfer.Tail {
 		kind = transfer.Tail
 	}
 	first, airtime := s.startUpload(u, kind)
-	s.sendNow(c, s.rebuild.fetcher.Request(piece, first))
+	s.sendNow(c, s.rebuild.fetcher.Request(pieces, first))
 	return airtime
 }
 
 // askedTooLittle reports whether symbols were asked for with no proofs, and their page has come to need them since.
 // That is no fault of the phone's, so it must be asked again.
-func (s *Server) askedTooLittle(u *upload) bool {
-	return !u.proofs && s.rebuild.fetcher.NeedsProofs(u.piece)
+func (s *Server) askedTooLittle(u *upload, piece planner.Piece) bool {
+	return !u.proofs && s.rebuild.fetcher.NeedsProofs(piece)
 }
 
-// takeHistory takes the answer to a piece, which is nil if it was spoiled on the way.
-func (s *Server) takeHistory(from *client, piece planner.Piece, answer wire.Message) planner.Outcome {
-	delivered := false
-	switch m := answer.(type) {
-	case *wire.Runs:
+// takeHistory takes the answer to an upload's pieces, which is nil if it was spoiled on the way.
+func (s *Server) takeHistory(u *upload, answer wire.Message) {
+	if u.pieces[0].Coded() {
+		symbols, _ := answer.(*wire.Symbols)
+		s.takeSymbols(u, cmp.Or(symbols, &wire.Symbols{}))
+		return
+	}
+	piece, outcome := u.pieces[0], planner.Useless
+	if m, ok := answer.(*wire.Runs); ok {
 		for _, r := range s.rebuild.fetcher.Believed(piece, m.Runs) {
-			added, err := s.keep(r)
-			delivered = delivered || added || err == nil && piece.Level == run.Sliced
+			if added, err := s.keep(r); added || err == nil && piece.Level == run.Sliced {
+				outcome = planner.Delivered
+			}
 		}
-	case *wire.Symbols:
-		delivered = s.rebuild.fetcher.TakeSymbols(s.now.Mono, from.Member.Phone, piece, m.Shares)
 	}
-	if delivered {
-		return planner.Delivered
+	s.rebuild.planner.Done(piece, outcome)
+}
+
+func (s *Server) takeSymbols(u *upload, m *wire.Symbols) {
+	shares := recovery.ByPage(m.Shares)
+	for i, piece := range u.pieces {
+		outcome := planner.Useless
+		if skipped := i > 0 && len(u.pieces)-i <= m.Skipped; skipped || s.askedTooLittle(u, piece) {
+			outcome = planner.Abandoned
+		} else if s.rebuild.fetcher.TakeSymbols(s.now.Mono, u.session.Client.Member.Phone, piece, shares[piece.Page()]) {
+			outcome = planner.Delivered
+		}
+		s.rebuild.planner.Done(piece, outcome)
 	}
-	return planner.Useless
 }
 
 // keep stores a run that has been verified or made here, and tells every part that goes by the stored runs.

@@ -51,14 +51,14 @@ func (s *Server) awaitScraps(c *session) (left event.Spans) {
 }
 
 func (s *Server) askScraps(c *session, piece planner.Piece) {
-	u := &upload{session: c, piece: piece, proofs: s.rebuild.fetcher.NeedsProofs(piece), scraps: true}
+	u := &upload{session: c, pieces: []planner.Piece{piece}, proofs: s.rebuild.fetcher.NeedsProofs(piece), scraps: true}
 	first, _ := s.startUpload(u, transfer.Outboxes)
-	s.sendNow(c, s.rebuild.fetcher.Request(piece, first))
+	s.sendNow(c, s.rebuild.fetcher.Request(u.pieces, first))
 }
 
 func (s *Server) takeScraps(u *upload, answer wire.Message) {
 	m, ok := answer.(*wire.Symbols)
-	if ok && !s.askedTooLittle(u) && s.rebuild.fetcher.TakeSymbols(s.now.Mono, u.session.Client.Member.Phone, u.piece, m.Shares) {
+	if ok && !s.askedTooLittle(u, u.pieces[0]) && s.rebuild.fetcher.TakeSymbols(s.now.Mono, u.session.Client.Member.Phone, u.pieces[0], m.Shares) {
 		s.awaitScraps(u.session)
 	}
 }

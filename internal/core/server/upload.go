@@ -21,17 +21,17 @@ type upload struct {
 	transfer.Upload
 	session *session
 
-	piece     planner.Piece // with a holder, if it is history
-	proofs    bool          // it is symbols, and their proofs were asked for too
-	scraps    bool          // it is symbols that no rebuild has asked for
-	excluded  *review.Ask   // if it is runs that a revocation excludes
-	carried   *holders.Ask  // if it is other phones' writes
-	directory directoryAsk  // if it is parts of the directory, or checkpoints
+	pieces    []planner.Piece // if it is history or scraps; only symbols come several pages at a time
+	proofs    bool            // it is symbols, and their proofs were asked for too
+	scraps    bool            // it is symbols that no rebuild has asked for
+	excluded  *review.Ask     // if it is runs that a revocation excludes
+	carried   *holders.Ask    // if it is other phones' writes
+	directory directoryAsk    // if it is parts of the directory, or checkpoints
 }
 
 func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 
-func (u *upload) isHistory() bool { return u.piece.Holder != nil }
+func (u *upload) isHistory() bool { return len(u.pieces) > 0 && !u.scraps }
 
 func (u *upload) isOutbox() bool {
 	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0 && u.carried == nil
@@ -48,12 +48,12 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 		u.Subject = [2]any{u.session.Client, u.carried.IDs[0]}
 	}
 	if u.isHistory() {
-		u.Subject = u.piece.Page()
+		u.Subject = u.pieces[0].Page()
 		u.Replaceable = true
-		u.Divisible = !u.piece.Coded()
-		u.Expected = s.rebuild.fetcher.SymbolBytes(u.piece)
+		u.Divisible = !u.pieces[0].Coded()
+		u.Expected = s.rebuild.fetcher.SymbolBytes(u.pieces)
 	}
-	if u.piece.Level == run.Sliced {
+	if u.isHistory() && u.pieces[0].Level == run.Sliced {
 		u.Work = cuttingTakes
 	}
 	return s.air.transfers.Upload(s.now.Mono, &u.Upload)
@@ -80,10 +80,8 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 	switch {
 	case u.scraps:
 		s.takeScraps(u, answer)
-	case s.askedTooLittle(u):
-		s.rebuild.planner.Done(u.piece, planner.Abandoned)
 	case u.isHistory():
-		s.rebuild.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
+		s.takeHistory(u, answer)
 	case u.excluded != nil:
 		start(s, s.rebuild.salvager.Gather(c.Client, u.excluded, answer))
 	case u.carried != nil:

@@ -31,20 +31,32 @@ type Ask struct {
 	Portion bool
 }
 
-// AskSymbols starts a transfer of a phone's shares of one layer. The answer is a Symbols message.
+// MaxPagesAsked is the most pages that one AskSymbols may name.
+const MaxPagesAsked = 64
+
+// AskSymbols starts a transfer of a phone's shares of one layer of some pages. The answer is a Symbols message.
 type AskSymbols struct {
 	_      struct{} `cbor:",toarray"`
 	Read   Read
-	Spans  event.Spans // within one page
+	Pages  []SymbolsOfPage
 	Layer  share.Layer
-	Count  int  // no share need have more symbols
 	Proofs bool // the shares must come with them
+}
+
+// SymbolsOfPage is what an AskSymbols wants of one page.
+type SymbolsOfPage struct {
+	_     struct{}    `cbor:",toarray"`
+	Spans event.Spans // within that page
+	Count int         // no share need have more symbols
 }
 
 // Symbols is the answer to AskSymbols.
 type Symbols struct {
 	_      struct{} `cbor:",toarray"`
 	Shares []share.Share
+	// Skipped is how many of the last pages the phone has left for another request, because its disk is slow or the
+	// answer is large. It never skips the first.
+	Skipped int
 }
 
 // AskOutbox starts a transfer of a phone's next batch of writes. The answer is a Submit message.
