@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/discovery"
 	"lifeboat/internal/host/link"
@@ -135,7 +136,7 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.
 	}
 	host := phonehost.Start(engine, phonehost.Config{
 		Store: st, Dial: link.Dialer{}.Dial, Addresses: o.servers, Discover: o.discover(engine),
-		DialPeer: others.Dial, FindPeers: others.Find, Report: desk.Report, Log: newLog(cmd),
+		DialPeer: others.Dial, FindPeers: others.Find, Topics: topics.Of, Report: desk.Report, Log: newLog(cmd),
 	})
 	defer host.Close()
 	defer others.Serve(host)()

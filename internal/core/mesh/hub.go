@@ -23,11 +23,12 @@ const (
 
 // A hub is the phones that have dialled this one, and what is waiting to be passed between them.
 type hub struct {
-	members    []*link // in order of arrival
-	live, bulk []waitingOffer
-	flushAt    time.Duration
-	crew       crew
-	slowSince  time.Duration // by Mesh.running, when the present run of slow answers began; zero if the last was prompt
+	members        []*link // in order of arrival
+	live, bulk     []waitingOffer
+	flushAt        time.Duration
+	crew           crew
+	congestedUntil time.Duration // the live view gives way to copies until then
+	slowSince      time.Duration // by Mesh.running, when the present run of slow answers began; zero if the last was prompt
 }
 
 // A seat is what a hub knows of one member.

@@ -224,8 +224,11 @@ func (m *Mesh) shareRoster(l *link) {
 }
 
 func (m *Mesh) dispatch(l *link, message wire.Message) error {
-	if records, ok := message.(*wire.Roster); ok {
-		return m.cfg.Phone.MergeRoster(records.Pieces)
+	switch message := message.(type) {
+	case *wire.Roster:
+		return m.cfg.Phone.MergeRoster(message.Pieces)
+	case *wire.Watch, *wire.Posts, *wire.NextPosts:
+		return m.view.Receive(l.viewRoute(), message)
 	}
 	if l.dialled {
 		return m.fromHub(l, message)
@@ -267,6 +270,7 @@ func (m *Mesh) closeAll() {
 
 func (m *Mesh) forget(l *link) {
 	m.links = slices.DeleteFunc(m.links, func(other *link) bool { return other == l })
+	m.view.Closed(l.viewRoute().Link)
 	if l.seat != nil {
 		m.hub.leave(l)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/carry"
+	"lifeboat/internal/core/live"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
@@ -29,10 +30,7 @@ const (
 
 // A Phone is the rest of the engine, as far as a Mesh needs it.
 type Phone interface {
-	// Outbox names the phone's own writes that are not yet safe, and those of them that have large bodies.
-	Outbox() (all, large stretch.Ranges)
-	// OwnWrite reads one of those.
-	OwnWrite(event.ID) (e event.Event, ok bool)
+	live.Phone
 	// CarryLimit is how many bytes of others' writes the phone may hold in all.
 	CarryLimit() int64
 	MergeRoster([]roster.Piece) error
@@ -73,6 +71,8 @@ type Output struct {
 	Close  []Link // this also ends a Dial
 	// Discover asks the host to look once for hubs on the local network, and to give them to Discovered.
 	Discover bool
+	// Seen is the colleagues' writes that have come for the subscription in View.
+	Seen []event.Event
 }
 
 // A Situation is how the phone stands with its server and its disk.
@@ -108,6 +108,7 @@ type Mesh struct {
 	hub       hub
 	holder    holder
 	author    author
+	view      *live.View
 	proofKeys map[event.PhoneID][]byte
 
 	out Output
@@ -116,6 +117,7 @@ type Mesh struct {
 // New makes a Mesh that does nothing until it is enabled.
 func New(cfg Config) *Mesh {
 	m := &Mesh{cfg: cfg, self: wire.Hub{Phone: roster.IDOf(cfg.Secret.Key())}, proofKeys: map[event.PhoneID][]byte{}}
+	m.openView()
 	m.loadHubs()
 	m.readRoster()
 	m.author.tally.load(cfg.Store)
@@ -155,6 +157,9 @@ func (m *Mesh) Reached() bool { return m.now < m.reachedTo }
 // Drain ends a batch of inputs. It also returns the phone's own writes that have become copied.
 func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ranges) {
 	m.advance(now)
+	if s.Halted && !m.halted {
+		m.view.Clear()
+	}
 	m.halted = s.Halted
 	if s.Served {
 		m.servedAt = m.now
@@ -170,10 +175,12 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 			m.offer()
 			m.flushHub()
 		}
+		m.stepView()
 		copied = m.newlyCopied()
 	} else {
 		m.closeAll()
 	}
+	m.out.Seen = m.view.TakeArrived()
 	out, m.out = m.out, Output{}
 	return out, copied
 }
@@ -184,6 +191,7 @@ func (m *Mesh) advance(now clock.Now) {
 		m.running += min(max(since-m.now, 0), longestStep)
 	}
 	m.wall, m.now, m.started = now.Wall, since, true
+	m.view.Advance(live.Time{Wall: m.wall, Now: m.now, Running: m.running})
 }
 
 func (m *Mesh) working() bool { return m.enabled && !m.halted }
@@ -192,7 +200,7 @@ func (m *Mesh) working() bool { return m.enabled && !m.halted }
 func (m *Mesh) serverless() bool { return m.now-m.servedAt >= aloneAfter }
 
 // needsHubs reports whether the phone should be linked to hubs, for its own sake or another's.
-func (m *Mesh) needsHubs() bool { return m.serverless() || m.now < m.helpUntil }
+func (m *Mesh) needsHubs() bool { return m.serverless() || m.now < m.helpUntil || m.view.Helping() }
 
 // Busy reports whether the phone is waiting for a peer's answer, or has something of a peer's to pass on.
 func (m *Mesh) Busy() bool {

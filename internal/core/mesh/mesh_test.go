@@ -33,10 +33,11 @@ type bench struct {
 	secrets []trust.Secret
 }
 
-func (*bench) Outbox() (_, _ stretch.Ranges)             { return nil, nil }
-func (*bench) OwnWrite(event.ID) (_ event.Event, _ bool) { return }
-func (*bench) CarryLimit() int64                         { return 1 << 20 }
-func (b *bench) MergeRoster(p []roster.Piece) error      { return b.cfg.Roster.Merge(p) }
+func (*bench) Outbox() (_, _ stretch.Ranges)                  { return nil, nil }
+func (*bench) OwnWrite(event.ID) (_ event.Event, _ bool)      { return }
+func (*bench) LastSaved() (_ []event.Event, _ event.Position) { return }
+func (*bench) CarryLimit() int64                              { return 1 << 20 }
+func (b *bench) MergeRoster(p []roster.Piece) error           { return b.cfg.Roster.Merge(p) }
 
 var binding = []byte("exporter")
 

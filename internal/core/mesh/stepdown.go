@@ -24,6 +24,9 @@ func (m *Mesh) timeBatch(holder *link) {
 	}
 	sent := s.batches[0]
 	s.batches = s.batches[1:]
+	if m.running-sent > slowAnswer && h.slowSince != 0 {
+		h.congestedUntil = m.now + slowAnswer
+	}
 	switch {
 	case holder.twin != nil: // that answer did not cross the air
 	case m.running-sent <= slowAnswer:

@@ -56,7 +56,7 @@ type trace struct {
 	_        struct{} `cbor:",toarray"`
 	Number   uint64
 	ID       event.ID
-	Position event.Position
+	Position event.Position // the highest of any write that has become safe
 }
 
 // outbox holds the phone's writes, oldest first, until they are safe.
@@ -70,6 +70,7 @@ type outbox struct {
 	last     trace    // the newest write of this disk
 	link     event.ID // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
+	saved    lastSaved
 	released uint64   // the number of the newest that has left the outbox
 	receipts uint64   // the number of the newest stored receipt
 	next     event.ID // of the next write
@@ -95,6 +96,7 @@ func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
 	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget)}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
 	o.released = o.last.Number
+	o.saved = lastSaved{before: o.last.Position, newest: o.last.Position}
 	keys := slices.Sorted(maps.Keys(st.List()))
 	o.loadWrites(keys)
 	o.link = o.last.ID
@@ -223,6 +225,9 @@ func (o *outbox) mayBeOvertaken() bool {
 // release drops the writes that are safe, and returns their notices.
 func (o *outbox) release(safe event.Spans) (notices []Notice) {
 	taken := o.writes.take(safe)
+	for _, w := range taken {
+		o.saved.add(w)
+	}
 	o.noteReleased(taken)
 	for _, w := range taken {
 		o.untrack(w)
@@ -245,7 +250,7 @@ func (o *outbox) noteReleased(leaving []*pending) {
 		}
 	}
 	if newest != nil {
-		o.store.Put(lastKey, pack.Record(trace{Number: newest.number, ID: newest.id}))
+		o.store.Put(lastKey, pack.Record(trace{Number: newest.number, ID: newest.id, Position: o.saved.newest}))
 	}
 }
 

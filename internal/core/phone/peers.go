@@ -24,6 +24,10 @@ const termWithin = 5 * time.Second
 func (p *Phone) Mesh() *mesh.Mesh { return p.mesh }
 
 func (p *Phone) openMesh() {
+	if o, held := p.outbox, p.runStore.Holdings().Index; o.released > 0 && o.saved.newest.Seq == 0 && len(held) > 0 {
+		last := held[len(held)-1].Last() // releases up to 0.6.0 stored no position
+		o.saved = lastSaved{before: last, newest: last}
+	}
 	p.mesh = mesh.New(mesh.Config{
 		Site: p.id.Site, Secret: p.id.Secret, Boot: p.outbox.next.Boot, Roster: p.roster, Store: p.store, Carried: p.carried,
 		Phone: meshed{p}, Random: p.cfg.Random,
@@ -33,6 +37,9 @@ func (p *Phone) openMesh() {
 func (p *Phone) drainMesh(now clock.Now) {
 	self, listed := p.roster.Member(p.outbox.next.Phone)
 	revoked := self.Revoked || p.link != nil && p.link.revoked
+	if p.served(now) {
+		p.outbox.saved.expire(p.SiteTime(now))
+	}
 	var copied stretch.Ranges
 	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{
 		Served: p.served(now),

@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
@@ -40,9 +41,11 @@ type Config struct {
 	PeerURLs func(addresses []string) []string
 	// FindPeers, if set, searches once for other phones that listen.
 	FindPeers func(ctx context.Context) []wire.Hub
+	// Topics, if set, says which screens a write matters to, so that the phone takes part in the live view.
+	Topics func(*event.Event) []post.Topic
 	// Asleep starts the phone asleep.
 	Asleep bool
-	// Report, if set, is given each output that has notices, charts or a hang-up, once it is durable.
+	// Report, if set, is given each output that has notices, charts, colleagues' writes or a hang-up, once it is durable.
 	// It is called in order, on one goroutine, and may call Do and Write.
 	Report func(phone.Output)
 	Log    *slog.Logger
@@ -83,6 +86,7 @@ func Start(p *phone.Phone, cfg Config) *Host {
 		cfg: cfg, stop: stop, life: ctx, phone: p, asleep: cfg.Asleep,
 		input: wake.New(), woken: wake.New(), peers: map[mesh.Link]*peer{},
 	}
+	p.Mesh().View().Topics = cfg.Topics
 	p.Mesh().SetEnabled(cfg.Clock(), cfg.DialPeer != nil && !cfg.Asleep)
 	h.input.Raise()
 	h.running.Go(func() { h.pump(ctx) })

@@ -33,6 +33,7 @@ const (
 	ForCredential  Purpose = "lifeboat 1 unlock credential\n"
 	ForKeyRequest  Purpose = "lifeboat 1 key request\n"
 	ForHubSeed     Purpose = "lifeboat 1 hub seed\n"
+	ForPost        Purpose = "lifeboat 1 post\n"
 )
 
 // A Secret is an Ed25519 private key.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"net"
 
+	"lifeboat/internal/core/live"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/transport"
+	"lifeboat/internal/model/clock"
 )
 
 // Peers is how a handset meets other phones. With the zero value it meets none.
@@ -17,6 +19,9 @@ type Peers struct {
 	Listen  func() net.Listener              // nil for a browser
 	Find    func(context.Context) []wire.Hub // likewise
 	Powered bool
+	// Board, if set, is what the phone shows of its colleagues' writes.
+	Board     *Board
+	Shortcuts live.Shortcuts
 }
 
 // StartListening has a native phone answer others, now and after every later boot.
@@ -46,3 +51,9 @@ func (h *Handset) Announcement() (self wire.Hub, answers bool) {
 
 // Tick has the engine look at its timers now.
 func (h *Handset) Tick() { h.do((*phone.Phone).Tick) }
+
+// PostsWaiting counts the posts that the phone has queued for others.
+func (h *Handset) PostsWaiting() (posts int) {
+	h.do(func(p *phone.Phone, _ clock.Now) { posts = p.Mesh().View().Waiting() })
+	return posts
+}

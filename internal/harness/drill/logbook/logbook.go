@@ -24,6 +24,7 @@ type Write struct {
 	Bytes     int32 // of the line, with its end
 	Patient   int32 // its place in the book's patients, from 1; 0 if it names none
 	Essential bool
+	Dose      bool
 	Large     bool // its body is one that pages leave out
 	SetAside  bool
 	Timed     bool // it was made in real time, on an awake phone that is not slow
@@ -104,7 +105,7 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 	}
 	boot := b.Boots[id.Boot]
 	boot.Writes = append(boot.Writes, Write{
-		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed,
+		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed, Dose: e.Write.Kind == record.KindDose,
 		Patient: b.patientOf(e), Essential: slices.Contains(record.EssentialKinds, e.Write.Kind),
 		Large: len(e.Write.Body) >= largeBody && !slices.Contains(record.EssentialKinds, e.Write.Kind),
 		Due:   e.T, Local: Never, Copied: Never, Stamped: Never, Safe: Never,

@@ -1,7 +1,10 @@
 package logbook
 
 import (
+	"cmp"
 	"slices"
+
+	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/harness/drill/workload"
@@ -11,6 +14,7 @@ import (
 // A Patient is someone whom a write has named.
 type Patient struct {
 	Entity     event.Entity
+	Ward       string // the last that a write named
 	Discharged bool
 	Since      float64 // when the write that last admitted, moved or discharged them was due
 }
@@ -31,6 +35,9 @@ func (b *Book) patientOf(e workload.Event) int32 {
 	if changesStay && e.T >= p.Since { // a history's writes come grouped by phone, and not in order of time
 		p.Discharged = e.Write.Kind == record.KindDischarge
 		p.Since = e.T
+	}
+	if changesStay && (e.T >= p.Since || p.Ward == "") {
+		p.Ward = cmp.Or(gjson.GetBytes(e.Write.Body, "ward").String(), p.Ward)
 	}
 	return b.patients[entity]
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // copyProgress sums up the copying among some phones. While it changes, they are getting somewhere.
-type copyProgress struct{ uncopied, carried int }
+type copyProgress struct{ uncopied, carried, unseen int }
 
 // AwaitCopies lets the phones that have no server copy the writes of a hop, by the product's own code. They get no
 // more time for that than the hop skipped, and no more airtime. What is left stays uncopied into the time that follows.
@@ -52,7 +52,7 @@ func (s *Stage) AwaitCopies(ctx context.Context) error {
 			changed = spent
 		}
 		patience := copyPatience
-		if last.uncopied == 0 || len(live) > 0 {
+		if last.uncopied == 0 && last.unseen == 0 || len(live) > 0 {
 			patience = copiedRest
 		}
 		if spent+copyStep > s.lastSkip || spent-changed >= patience || len(live) > 0 && last.uncopied == 0 {
@@ -85,6 +85,7 @@ func progressOf(phones []*Phone) (sum copyProgress) {
 		status, _ := p.Status()
 		sum.uncopied += status.Local + status.Stamped - status.Copied
 		sum.carried += status.Carried
+		sum.unseen += p.PostsWaiting()
 	}
 	return sum
 }

@@ -20,7 +20,7 @@ const (
 
 // peerConfig joins a phone to the others over the radio. A browser can only dial: it can neither listen nor search.
 func (p *Phone) peerConfig() handset.Peers {
-	peers := handset.Peers{Dial: link.Dialer{Connect: p.station.DialStation, Once: true}.Dial}
+	peers := handset.Peers{Dial: link.Dialer{Connect: p.station.DialStation, Once: true}.Dial, Board: &p.viewer.board, Shortcuts: p.stage.views}
 	if phones := p.stage.Scenario.Phones; phones.Native.Has(p.N) {
 		peers.Listen = func() net.Listener { return p.station.Listen(net.JoinHostPort(p.station.IP(), "7444")) }
 		peers.Find = p.findPeers

@@ -24,6 +24,7 @@ type Phone struct {
 	stage   *Stage
 	rota    handset.Rota
 	station *radio.Station
+	viewer  *viewer
 	disk    sync.Mutex // held while the phone is enrolled, or given an image
 	screen  sync.Mutex // held while the phone is woken or put to sleep
 
@@ -50,6 +51,7 @@ func (s *Stage) newPhone(n int) *Phone {
 	p := &Phone{N: n, stage: s, rota: handset.RotaOf(s.Scenario, n), faults: map[scenario.Action]int{}, met: map[*Server]bool{}}
 	p.channel = s.Scenario.ChannelOf(n)
 	p.identity = n
+	p.viewer = s.newViewer(n)
 	p.awakeUntil = math.Inf(-1)
 	p.unansweredSince = math.Inf(1)
 	p.station = s.Channels[p.channel].AddStation(s.Scenario.SlowMbitS(p.channel, n))
@@ -118,6 +120,7 @@ func (p *Phone) change(f func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f()
+	p.viewer.setOpen(p.present && p.awake, p.stage.Clock.T())
 }
 
 func (p *Phone) state() phoneState {

@@ -20,6 +20,7 @@ import (
 func (s *Stage) serverDies(step scenario.Step) error {
 	server := s.Named(step.Server)
 	server.word = s.askPromise(server)
+	s.listPatients()
 	s.kill(server)
 	s.readCounted(&server.word)
 	s.lastToDie = &server.word

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lifeboat/internal/core/live"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
@@ -51,6 +52,9 @@ type Stage struct {
 	unaged     time.Duration // the part of that which the phones' timers have yet to see
 	skipping   atomic.Bool
 
+	views       live.Shortcuts
+	timedOutage period
+
 	ctx     context.Context //nolint:containedctx // the life of the goroutines below
 	stop    context.CancelFunc
 	chores  sync.WaitGroup
@@ -73,6 +77,7 @@ type Channel struct {
 // Open starts the first server and the phones on a prepared site. Close must be called even if it fails.
 func Open(ctx context.Context, cfg Config) (*Stage, error) {
 	s := &Stage{Config: cfg, Air: radio.New(cfg.Scenario.Seed), sides: map[string]int{}, pages: handset.NewPages()}
+	s.views = live.Shortcuts{Check: handset.SharedChecks(), Skipping: s.skipping.Load}
 	s.ctx, s.stop = context.WithCancel(ctx)
 	for _, c := range cfg.Scenario.Radio() {
 		s.Channels = append(s.Channels, &Channel{Channel: s.Air.AddChannel(c)})

@@ -1,0 +1,78 @@
+// Package topics says which screens a write matters to. While there is no server, hubs pass writes on by these topics.
+package topics
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/model/event"
+)
+
+// The topics that every open app subscribes to.
+var (
+	// Patients has the records that say who is in care, and under which name and wristband. Find needs them.
+	Patients = post.NewTopic(post.Wide, "patients")
+	// Blood has every record of every unit.
+	Blood = post.NewTopic(post.Wide, "blood")
+)
+
+// Ward has the records that bring a patient to a ward.
+func Ward(name string) post.Topic { return post.NewTopic(post.Wide, "ward "+stays.WardKey(name)) }
+
+// Care is the topics that have all of a chart but its observations. Doses are apart, so that they never crowd out an allergy.
+func Care(chart event.Entity) []post.Topic {
+	if record.TypeOf(chart) == record.UnitType {
+		return []post.Topic{Blood}
+	}
+	return []post.Topic{doses(chart), otherCare(chart)}
+}
+
+// Observations has a patient's notes and vital signs.
+func Observations(patient event.Entity) post.Topic {
+	return post.NewTopic(post.Routine, "observations "+record.KeyOf(patient.Key))
+}
+
+func doses(patient event.Entity) post.Topic {
+	return post.NewTopic(post.Chart, "doses "+record.KeyOf(patient.Key))
+}
+
+func otherCare(patient event.Entity) post.Topic {
+	return post.NewTopic(post.Chart, "care "+record.KeyOf(patient.Key))
+}
+
+// Of gives a write's topics, each once. A write on no patient and no unit has none.
+func Of(e *event.Event) (topics []post.Topic) {
+	for _, entity := range e.Entities {
+		switch record.TypeOf(entity) {
+		case record.UnitType:
+			topics = append(topics, Blood)
+		case record.PatientType:
+			topics = append(topics, ofPatient(e, entity)...)
+		}
+	}
+	slices.Sort(topics)
+	return slices.Compact(topics)
+}
+
+func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
+	kind := record.KindOf(e.Kind)
+	if record.Observation(kind) {
+		return []post.Topic{Observations(patient)}
+	}
+	if kind == record.KindDose {
+		return []post.Topic{doses(patient)}
+	}
+	topics := []post.Topic{otherCare(patient)}
+	switch kind {
+	case record.KindRegister, record.KindDischarge, record.KindMerge, record.KindSplit:
+		topics = append(topics, Patients)
+	}
+	if kind == record.KindRegister || kind == record.KindMove {
+		if ward := stays.PlaceOf(record.NewRecord(&event.Entry{Event: *e})).Ward; ward != "" {
+			topics = append(topics, Ward(ward))
+		}
+	}
+	return topics
+}

@@ -1,0 +1,131 @@
+package live
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// screens is what the phone's app wants to be shown.
+type screens struct {
+	order   []post.Topic // the most pressing first
+	urgent  int          // so many of them are on the screen now
+	topics  map[post.Topic]bool
+	phones  []event.PhoneID
+	version int // it rises with each change of the above
+	arrived []*Item
+}
+
+// A Subscription is what an app wants to be shown.
+type Subscription struct {
+	// Urgent is the topics of the chart that is open. They are caught up on before the other Topics.
+	Urgent, Topics []post.Topic
+	// Phones is those of which it will ask whether they have been heard.
+	Phones []event.PhoneID
+}
+
+// Subscribe replaces the app's subscription. It costs nothing while the phone has a server.
+func (v *View) Subscribe(sub Subscription) {
+	s := &v.screens
+	old := s.topics
+	s.order, s.topics = nil, map[post.Topic]bool{}
+	for _, topic := range slices.Concat(sub.Urgent, sub.Topics) {
+		if s.topics[topic] || len(s.order) == wire.MaxTopics {
+			continue
+		}
+		s.order, s.topics[topic] = append(s.order, topic), true
+		if !old[topic] {
+			s.arrived = append(s.arrived, v.pool.of(topic)...)
+		}
+	}
+	s.urgent, s.phones = len(sub.Urgent), sub.Phones[:min(len(sub.Phones), wire.MaxHeard)]
+	s.version++
+}
+
+func (s *screens) offer(it *Item) {
+	if slices.ContainsFunc(it.topics, func(topic post.Topic) bool { return s.topics[topic] }) {
+		s.arrived = append(s.arrived, it)
+	}
+}
+
+// TakeArrived gives the writes that have come for the app's subscription since the last call. One may be given twice.
+func (v *View) TakeArrived() (writes []event.Event) {
+	for _, it := range v.screens.arrived {
+		e, _ := it.post.Event() // it was checked when it came
+		if _, trusted := v.cfg.KeyOf(e.ID.Phone); trusted {
+			writes = append(writes, e)
+		}
+	}
+	v.screens.arrived = nil
+	return writes
+}
+
+// InTouch reports whether the phone is exchanging posts with another.
+func (v *View) InTouch() bool {
+	if v.hub {
+		return slices.ContainsFunc(v.peers, func(p *peer) bool { return p.spokeAt != 0 && v.clock-p.spokeAt < renewEvery+answerWithin })
+	}
+	up := v.uplink
+	return up != nil && up.watch.answered() && !up.watch.overdue && v.clock-up.spokeAt < InTouchFor
+}
+
+// Covers reports whether the phone has every post of a topic that its hub has had.
+func (v *View) Covers(topic post.Topic) bool {
+	if v.hub {
+		return v.screens.topics[topic] && !v.pool.isCut(topic)
+	}
+	c := v.coverage(topic)
+	return c.done && !c.cut
+}
+
+// CatchingUp reports whether the hub has yet to send what it has of a topic.
+func (v *View) CatchingUp(topic post.Topic) bool { return !v.hub && !v.coverage(topic).done }
+
+func (v *View) coverage(topic post.Topic) coverage {
+	if v.uplink == nil || v.uplink.watch.topics[topic] == nil || !v.screens.topics[topic] {
+		return coverage{}
+	}
+	return *v.uplink.watch.topics[topic]
+}
+
+// A Question stands for one call of Ask.
+type Question uint32
+
+// Ask has the hub send at once what it has for this phone. If it does not answer, another is asked.
+func (v *View) Ask() Question {
+	for _, p := range v.peers {
+		if p.watch != nil {
+			p.watch.renewAt = 0
+		}
+	}
+	return Question(v.watches + 1)
+}
+
+// Answered reports whether a hub has sent all that it had when it was asked. A hub that knows of no other answers itself.
+func (v *View) Answered(q Question) bool {
+	asked := false
+	for _, p := range v.peers {
+		if w := p.watch; w != nil && w.current >= uint32(q) {
+			return true
+		} else if w != nil && (w.sent < uint32(q) || v.time.Running-w.waitsSince <= answerWithin) {
+			asked = true
+		}
+	}
+	return v.hub && !asked && v.InTouch()
+}
+
+// Waiting counts the posts that are queued for other phones.
+func (v *View) Waiting() (posts int) {
+	for _, p := range v.peers {
+		posts += len(p.feed.fresh) + len(p.feed.late)
+		for _, b := range p.feed.backlogs {
+			posts += len(b.items)
+		}
+	}
+	return posts
+}
+
+// Subscribed reports whether an app is waiting to be shown anything.
+func (v *View) Subscribed() bool { return len(v.screens.order) > 0 }

@@ -1,0 +1,323 @@
+package live
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+const (
+	// Topics are cut down to their limits only this often. By then a post has been round every hub, so it does not come again
+	// and pass for a new one.
+	trimEvery = 10 * time.Second
+	// The posts are forgotten this long after they were last needed. A server that comes and goes then costs no catching up.
+	keepFor = 5 * time.Minute
+)
+
+var errMalformed = errors.New("a message beyond the live view's limits")
+
+// A Phone is the rest of the engine, as far as a View needs it.
+type Phone interface {
+	// Outbox names the phone's own writes that are not yet safe, and those of them that have large bodies.
+	Outbox() (all, large stretch.Ranges)
+	// OwnWrite reads one of those.
+	OwnWrite(event.ID) (e event.Event, ok bool)
+	// LastSaved gives the last few writes that became safe, and the highest position of those before them.
+	LastSaved() (writes []event.Event, before event.Position)
+}
+
+// A Link numbers one connection to another phone.
+type Link uint64
+
+// Config is what a View is made from.
+type Config struct {
+	Site   trust.Key
+	Secret trust.Secret
+	Self   event.PhoneID
+	Boot   uint64
+	Phone  Phone
+	// KeyOf finds an author's key, and reports whether it is on the roster and not revoked.
+	KeyOf func(event.PhoneID) (trust.Key, bool)
+	Send  func(Link, wire.Message)
+}
+
+// Shortcuts spare work where one process runs many phones through days of an outage, as a drill does.
+type Shortcuts struct {
+	// Check is called in place of check, so that the phones can share the checking of a post, and its memory.
+	Check func(hash uint64, check func() (*Item, error)) (*Item, error)
+	// Skipping reports whether hours of writes are being played at once. A hub may then spend those hours' airtime at once.
+	Skipping func() bool
+}
+
+// Time is a phone's clocks.
+type Time struct {
+	Wall    int64         // in Unix milliseconds
+	Now     time.Duration // since the host's start; it paces all that is done now and then
+	Running time.Duration // the part of that time in which the phone was not frozen; it drives every timeout
+}
+
+// A Route is a link to another phone.
+type Route struct {
+	Link    Link
+	Phone   event.PhoneID
+	Dialled bool // this phone dialled it, and so the other is its hub
+}
+
+// A Situation is how the phone stands with its server and with other phones.
+type Situation struct {
+	Serverless bool
+	Congested  bool          // the copies that this hub passes on are being held up
+	HasMembers bool          // other phones have dialled this one
+	Routes     []Route       // to hubs, the best first
+	Lag        time.Duration // how long hubs' answers have lately taken
+}
+
+// A View is one boot's part in the live view.
+type View struct {
+	// Topics gives a write's topics, each once. The host sets it before any input. A phone without it takes no part.
+	Topics    func(*event.Event) []post.Topic
+	Shortcuts Shortcuts
+
+	cfg  Config
+	time Time
+	// clock dates what has been heard. Unlike Time.Now, it runs on while the device is suspended.
+	clock time.Duration
+
+	serverless bool
+	congested  bool
+	servedAt   time.Duration // when a server last came
+	helpUntil  time.Duration // a peer that has no server has asked for something shortly before this
+	keepUntil  time.Duration
+	trimAt     time.Duration
+	hub        bool // the phone subscribes to everything, and answers for who has been heard
+
+	peers   []*peer
+	uplink  *peer // the hub that it subscribes at and posts to; nil if it has none
+	watches uint32
+
+	pool    pool
+	heard   map[event.PhoneID]hearing
+	fetched map[post.Topic]bool // the topics that a member has been asked for since the last trim
+	author  author
+	screens screens
+	paid    time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
+}
+
+// A peer is the phone at the other end of a link.
+type peer struct {
+	Route
+	in, out  post.Stream
+	offset   time.Duration // its clock is ahead of View.clock by at least this
+	spokeAt  time.Duration // by View.clock; zero if it has said nothing
+	failedAt time.Duration // by Time.Running, when it last left a Watch unanswered
+	owesNext bool          // it has more of a backlog, and waits to be asked for that
+
+	feed  feed   // what it subscribes to here
+	watch *watch // what this phone subscribes to there; nil if nothing
+}
+
+// New makes a View with no posts.
+func New(cfg Config) *View {
+	v := &View{cfg: cfg, clock: time.Millisecond}
+	v.Clear()
+	return v
+}
+
+// Clear forgets every post and subscription.
+func (v *View) Clear() {
+	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}
+	v.author, v.hub, v.uplink, v.keepUntil = author{}, false, nil, 0
+	for _, p := range v.peers {
+		p.feed, p.watch = feed{}, nil
+	}
+}
+
+// Advance gives the time. It comes before any other input.
+func (v *View) Advance(t Time) {
+	passed := max(t.Now-v.time.Now, 0)
+	const longestSleep = 30 * 24 * 3600 * 1000 // a clock that was years out must not overflow this one
+	if byWall := time.Duration(min(t.Wall-v.time.Wall, longestSleep)) * time.Millisecond; v.time.Wall != 0 && byWall > passed+time.Second {
+		passed = byWall
+	}
+	v.clock += passed
+	v.time = t
+}
+
+// Receive takes a Watch, a Posts or a NextPosts from a peer that has proved itself. After an error the link must be closed.
+func (v *View) Receive(from Route, message wire.Message) error {
+	if v.Topics == nil {
+		return nil
+	}
+	p := v.peer(from)
+	p.spokeAt = v.clock
+	switch message := message.(type) {
+	case *wire.Watch:
+		return v.onWatch(p, message)
+	case *wire.Posts:
+		return v.onPosts(p, message)
+	case *wire.NextPosts:
+		p.feed.awaitsNext, p.feed.pulled = false, true
+	}
+	return nil
+}
+
+func (v *View) peer(r Route) *peer {
+	i := slices.IndexFunc(v.peers, func(p *peer) bool { return p.Link == r.Link })
+	if i < 0 {
+		i, v.peers = len(v.peers), append(v.peers, &peer{Route: r})
+	}
+	return v.peers[i]
+}
+
+// Closed notes that a link has ended.
+func (v *View) Closed(l Link) {
+	v.peers = slices.DeleteFunc(v.peers, func(p *peer) bool { return p.Link == l })
+	if v.uplink != nil && v.uplink.Link == l {
+		v.uplink = nil
+	}
+}
+
+// Helping reports whether a phone with no server relies on this one.
+func (v *View) Helping() bool { return v.time.Now < v.helpUntil }
+
+func (v *View) active() bool { return v.serverless || v.Helping() }
+
+// Step ends a batch of inputs, and sends whatever is due.
+func (v *View) Step(s Situation) {
+	if v.Topics == nil {
+		return
+	}
+	if v.serverless && !s.Serverless {
+		v.servedAt, v.helpUntil = v.time.Now, 0
+	}
+	v.serverless, v.congested = s.Serverless, s.Congested
+	if !v.active() {
+		v.rest()
+		return
+	}
+	v.keepUntil = v.time.Now + keepFor
+	v.chooseRole(s.HasMembers)
+	v.chooseUplink(s)
+	v.postOwnWrites()
+	for _, p := range v.peers {
+		v.renewWatch(p)
+	}
+	v.sendBatches()
+	v.trim()
+}
+
+// rest ends the phone's subscriptions with no word to its peers, since a rebuilding server needs the air. They lapse there.
+func (v *View) rest() {
+	v.uplink = nil
+	for _, p := range v.peers {
+		p.watch = nil
+	}
+	v.sendBatches()
+	if v.keepUntil != 0 && v.time.Now >= v.keepUntil {
+		v.Clear()
+	}
+}
+
+// chooseRole makes the phone a hub while it has members, and until it has passed on all that they posted.
+func (v *View) chooseRole(hasMembers bool) {
+	if hasMembers {
+		v.setHub(true)
+	} else if up := v.uplink; up != nil && up.feed.all && !up.feed.waiting() {
+		v.setHub(false)
+	}
+}
+
+func (v *View) setHub(hub bool) {
+	if hub != v.hub {
+		v.hub, v.author = hub, author{ready: hub}
+		clear(v.heard)
+		if v.uplink != nil {
+			v.startWatch(v.uplink)
+		}
+	}
+}
+
+func (v *View) room() int {
+	if v.hub {
+		return hubBytes
+	}
+	return memberBytes
+}
+
+func (v *View) trim() {
+	if v.time.Now < v.trimAt && !v.pool.overfull(v.room()) {
+		return
+	}
+	v.trimAt = v.time.Now + trimEvery
+	before := v.pool.bytes
+	v.pool.trim(v.room())
+	clear(v.fetched)
+	if v.pool.bytes < before {
+		for _, p := range v.peers {
+			p.feed.dropLost(&v.pool)
+		}
+	}
+}
+
+// take checks a post that a peer has sent, and keeps it if it is new.
+func (v *View) take(from *peer, p post.Post, fresh bool) error {
+	hash := p.Hash()
+	if v.pool.has(hash) {
+		return nil
+	}
+	it, err := v.Shortcuts.check(hash, func() (*Item, error) { return v.check(p) })
+	if it != nil {
+		v.add(from, it, fresh)
+	}
+	return err
+}
+
+func (s Shortcuts) check(hash uint64, check func() (*Item, error)) (*Item, error) {
+	if s.Check != nil {
+		return s.Check(hash, check)
+	}
+	return check()
+}
+
+// check gives no item and no error for a post whose author is not trusted here. The peer may not know of the revocation.
+func (v *View) check(p post.Post) (it *Item, err error) {
+	e, err := p.Event()
+	if err != nil {
+		return nil, err
+	}
+	switch key, trusted := v.cfg.KeyOf(e.ID.Phone); {
+	case !trusted:
+	case !p.SignedBy(v.cfg.Site, key):
+		err = post.ErrForged
+	default:
+		it = v.item(p, &e)
+	}
+	return it, err
+}
+
+func (v *View) item(p post.Post, e *event.Event) *Item {
+	return &Item{post: p, hash: p.Hash(), second: e.Time / 1000, topics: v.Topics(e)}
+}
+
+// add keeps a post, and queues it for the screens and the peers that subscribe to it. from is nil for the phone's own.
+func (v *View) add(from *peer, it *Item, fresh bool) {
+	if len(it.topics) == 0 || v.pool.has(it.hash) {
+		return
+	}
+	v.pool.add(it)
+	v.keepUntil = v.time.Now + keepFor
+	if from != nil {
+		v.screens.offer(it)
+	}
+	for _, p := range v.peers {
+		if p != from && p.feed.wants(it) {
+			p.feed.queue(it, fresh)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package live
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// A subscription is renewed this often. With it a phone says that it has nothing more to post, and asks who else has.
+	renewEvery     = 8 * time.Second
+	renewHubsEvery = 2 * time.Second
+	// A hub that leaves a Watch unanswered for this much longer than is usual is left for another, if there is one.
+	answerWithin = 1200 * time.Millisecond
+)
+
+// A watch is this phone's subscription at a peer.
+type watch struct {
+	// These are numbers of Watch messages: the first and the last that were sent, the last that the peer has read, and the
+	// last that it had read when it had nothing more to send.
+	first, sent, read, current uint32
+
+	waitsSince time.Duration // by Time.Running, since when an answer has been due
+	overdue    bool
+	renewAt    time.Duration
+	topics     map[post.Topic]*coverage
+	phones     []event.PhoneID
+	version    int // of the screens' wishes, when they were last sent
+}
+
+// A coverage is how far one topic of a subscription has been caught up on.
+type coverage struct {
+	asked     uint32 // the number of the Watch that last named it
+	done, cut bool
+}
+
+func (w *watch) answered() bool { return w.read >= w.first }
+
+// chooseUplink stays with a hub for as long as that answers, since each change costs a digest of every topic.
+func (v *View) chooseUplink(s Situation) {
+	old := v.uplink
+	if old != nil {
+		w := old.watch
+		late := w.read < w.sent && v.time.Running-w.waitsSince > answerWithin+s.Lag
+		if late && !w.overdue {
+			old.failedAt = v.time.Running
+		}
+		if w.overdue = late; !late && !v.joinedTo(old.Phone) {
+			return
+		}
+	}
+	var best *peer
+	for _, r := range s.Routes {
+		if p := v.peer(r); best == nil || p.failedAt < best.failedAt {
+			best = p
+		}
+	}
+	if best != nil && v.joinedTo(best.Phone) {
+		best = nil
+	}
+	// If both hubs are slow, the channel is full, and to go back and forth would only fill it further.
+	if best == old || old != nil && best != nil && best.failedAt != 0 && v.time.Running-best.failedAt < renewEvery {
+		return
+	}
+	if old != nil {
+		old.feed, old.watch = feed{}, nil
+		v.cfg.Send(old.Link, &wire.Watch{Clock: v.clock.Milliseconds()})
+	}
+	if v.uplink = best; best != nil {
+		v.startWatch(best)
+	}
+}
+
+// joinedTo reports whether another hub exchanges posts with this one over a link of its own. Where two hubs have each
+// subscribed at the other, the one with the higher number gives way.
+func (v *View) joinedTo(hub event.PhoneID) bool {
+	return hub < v.cfg.Self && slices.ContainsFunc(v.peers, func(p *peer) bool {
+		return p != v.uplink && p.Phone == hub && p.feed.all && p.watch != nil && v.clock-p.spokeAt < 2*renewHubsEvery
+	})
+}
+
+// startWatch subscribes afresh. A hub subscribes to everything, and any other phone to what its screens need.
+func (v *View) startWatch(p *peer) {
+	p.watch = &watch{first: v.watches + 1, topics: map[post.Topic]*coverage{}}
+	if p == v.uplink {
+		p.feed = feed{}
+	}
+	message := &wire.Watch{Start: true, Ask: true}
+	if v.hub {
+		topics := v.pool.byRecency()
+		for _, topic := range topics[:min(len(topics), wire.MaxTopics)] {
+			message.Add = append(message.Add, v.pool.digest(topic))
+		}
+	} else {
+		// The last hub's word on who was heard holds only for the topics that the phone had from that hub.
+		clear(v.heard)
+		v.author = author{}
+		v.describeChanges(p.watch, message)
+	}
+	v.sendWatch(p, message)
+}
+
+// renewWatch tells a peer of any change in the subscription, and now and then that it still stands.
+func (v *View) renewWatch(p *peer) {
+	w := p.watch
+	if w == nil {
+		if p.feed.all && !v.lapsed(p) {
+			v.startWatch(p) // two hubs exchange posts over one link
+		}
+		return
+	}
+	message := &wire.Watch{Ask: v.time.Now >= w.renewAt}
+	if !v.hub && w.version != v.screens.version {
+		v.describeChanges(w, message)
+	}
+	if message.Ask || len(message.Add)+len(message.Drop)+len(message.Phones) > 0 {
+		v.sendWatch(p, message)
+	}
+}
+
+// describeChanges puts in the next Watch how the screens' wishes differ from the subscription.
+func (v *View) describeChanges(w *watch, message *wire.Watch) {
+	s := &v.screens
+	w.version = s.version
+	for i, topic := range s.order {
+		if c := w.topics[topic]; c == nil || !c.done && i < s.urgent {
+			w.topics[topic] = &coverage{asked: v.watches + 1}
+			message.Add = append(message.Add, v.pool.digest(topic))
+		}
+	}
+	if len(message.Add) > 0 { // a patient who has left gets few posts, so that news can wait for a Watch that is needed
+		message.Drop = slices.DeleteFunc(slices.Sorted(maps.Keys(w.topics)), func(topic post.Topic) bool { return s.topics[topic] })
+		maps.DeleteFunc(w.topics, func(topic post.Topic, _ *coverage) bool { return !s.topics[topic] })
+	}
+	if !slices.Equal(w.phones, s.phones) {
+		w.phones, message.Phones = s.phones, s.phones
+	}
+}
+
+func (v *View) sendWatch(p *peer, message *wire.Watch) {
+	w := p.watch
+	if w.read >= w.sent {
+		w.waitsSince = v.time.Running
+	}
+	v.watches++
+	w.sent = v.watches
+	if message.Ask {
+		w.renewAt = v.time.Now + renewHubsEvery
+	}
+	if message.Ask && !v.hub {
+		w.renewAt = v.time.Now + renewEvery - time.Duration(v.cfg.Boot%1024)*time.Millisecond // so that phones drift apart
+		p.feed.owesHeard, p.feed.owesAnswer = v.author.done, v.author.done
+	}
+	message.Number, message.Clock, message.All, message.Serverless = w.sent, v.clock.Milliseconds(), v.hub, v.serverless
+	v.cfg.Send(p.Link, message)
+}
+
+func (v *View) onPosts(p *peer, batch *wire.Posts) error {
+	news := cmp.Or(batch.News, &wire.PostsNews{})
+	posts, err := p.in.Unpack(batch.Packed)
+	if err != nil || !validNews(news) {
+		return cmp.Or(err, errMalformed)
+	}
+	p.offset = time.Duration(batch.Clock)*time.Millisecond - v.clock
+	for i, one := range posts {
+		if err := v.take(p, one, i < batch.Fresh); err != nil {
+			return err
+		}
+	}
+	p.owesNext = p.owesNext || batch.More
+	if p.watch != nil {
+		v.takeAnswer(p, batch, news)
+	}
+	for _, topic := range news.Cut {
+		v.noteCut(p, topic)
+	}
+	if p == v.uplink {
+		p.feed.catchUp(&v.pool, news.Fetch)
+	}
+	v.takeHeard(p, news)
+	v.trim()
+	return nil
+}
+
+func validNews(n *wire.PostsNews) bool {
+	return max(len(n.Done), len(n.Cut)) <= wire.MaxTopics && validDigests(n.Fetch) && len(n.Heard) <= wire.MaxHeard &&
+		!slices.ContainsFunc(n.Heard, func(h wire.Heard) bool { return !validHeard(h) }) && (n.Yours == nil || validHeard(*n.Yours))
+}
+
+// takeAnswer notes what a batch says about the subscription.
+func (v *View) takeAnswer(p *peer, batch *wire.Posts, news *wire.PostsNews) {
+	w := p.watch
+	if batch.Read < w.first {
+		return // it was sent under an earlier subscription
+	}
+	if news.Unknown {
+		v.startWatch(p)
+		return
+	}
+	if batch.Read > w.read {
+		w.read, w.waitsSince = batch.Read, v.time.Running
+	}
+	if batch.Current {
+		w.current = batch.Read
+	}
+	for _, topic := range news.Done {
+		if c := w.topics[topic]; c != nil && batch.Read >= c.asked {
+			c.done = true
+		}
+	}
+	if news.Yours != nil && !v.hub {
+		v.author.resume(news.Yours)
+	}
+}
+
+// noteCut takes a peer's word that some posts of a topic will never come. A hub passes that on.
+func (v *View) noteCut(from *peer, topic post.Topic) {
+	if from.watch != nil && from.watch.topics[topic] != nil {
+		from.watch.topics[topic].cut = true
+	}
+	if !v.hub || v.pool.isCut(topic) {
+		return
+	}
+	v.pool.thread(topic).cut = true
+	for _, p := range v.peers {
+		if p != from && (p.feed.all || p.feed.topics[topic]) {
+			p.feed.noteCut(topic)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+// Package post is the form in which a write reaches colleagues' screens while there is no server.
+//
+// A post is one write under its author's signature:
+//
+//	post = Ed25519 over (the site's key ‖ the write's canonical bytes) ‖ those bytes
+//
+// A stretch has one signature for many writes, so nobody can pick one chart's writes out of it. A post can be passed on alone.
+// It is only ever shown. It is no copy of the write, and no server takes one.
+package post
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// MaxBytes is the size of the largest post.
+const MaxBytes = 32 << 10
+
+const signatureBytes = len(trust.Signature{})
+
+// Why a post is refused.
+var (
+	ErrMalformed = errors.New("a malformed post")
+	ErrForged    = errors.New("a post that its author did not sign")
+)
+
+// A Post is a signed write as it is sent.
+type Post []byte
+
+// Sign makes a post of one of an author's writes.
+func Sign(site trust.Key, author trust.Secret, e *event.Event) Post {
+	write := e.Append(nil)
+	signature := author.Sign(trust.ForPost, slices.Concat(site[:], write))
+	return slices.Concat(signature[:], write)
+}
+
+// Event decodes the write. It does not check the signature.
+func (p Post) Event() (event.Event, error) {
+	if len(p) <= signatureBytes || len(p) > MaxBytes {
+		return event.Event{}, ErrMalformed
+	}
+	r := event.NewReader(p[signatureBytes:])
+	e := r.Event()
+	if r.Close() != nil || e.ID.Phone == 0 || e.Check() != nil {
+		return event.Event{}, ErrMalformed
+	}
+	return e, nil
+}
+
+// SignedBy reports whether a post that Event has decoded has the signature of a key.
+func (p Post) SignedBy(site, author trust.Key) bool {
+	return author.Signed(trust.ForPost, slices.Concat(site[:], p[signatureBytes:]), trust.Signature(p[:signatureBytes]))
+}
+
+// Hash identifies the post. Two different writes under one id have different hashes.
+func (p Post) Hash() uint64 {
+	sum := sha256.Sum256(p)
+	return binary.BigEndian.Uint64(sum[:])
+}

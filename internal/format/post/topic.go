@@ -1,0 +1,42 @@
+package post
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// A Topic is something that a phone can subscribe to, such as one patient's doses. Its low two bits are its class, and the
+// rest are a hash of its name. If two names collide, their subscribers are sent some posts that they did not ask for.
+type Topic uint32
+
+// A Class says how many of a topic's posts are worth keeping.
+type Class uint32
+
+// The classes.
+const (
+	Routine   Class = iota // one chart's notes and vital signs, of which only the latest matter
+	Chart                  // one chart's doses, or its other records of care
+	Wide                   // records of many charts
+	classBits = 2
+)
+
+// NewTopic gives the topic of a class that has a name.
+func NewTopic(class Class, name string) Topic {
+	sum := sha256.Sum256([]byte(name))
+	return Topic(binary.BigEndian.Uint32(sum[:])<<classBits | uint32(class))
+}
+
+// Class is the topic's class.
+func (t Topic) Class() Class { return Class(t % (1 << classBits)) }
+
+// Limit is how many of the topic's newest posts a phone keeps.
+func (t Topic) Limit() int {
+	switch t.Class() {
+	case Routine:
+		return 32
+	case Chart:
+		return 512
+	default:
+		return 2048
+	}
+}

@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+)
+
+// This file has the messages of the live view, which pass between two phones in either direction.
+
+func (*Watch) kind() byte     { return 180 }
+func (*Posts) kind() byte     { return 181 }
+func (*NextPosts) kind() byte { return 182 }
+
+func init() {
+	register[Watch]()
+	register[Posts]()
+	register[NextPosts]()
+}
+
+// Limits on the live view's messages.
+const (
+	MaxTopics = 8192 // in any list, and in one subscription
+	MaxMarks  = 16   // of one topic
+	MaxHeard  = 8192 // phones in any list
+	MaxPosted = 64   // ranges in a Heard
+)
+
+// Watch makes, changes or renews a subscription. It is answered at once, with Posts.
+type Watch struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint32   // it rises with each Watch; zero ends the subscription, and gets no answer
+	Clock  int64    // the sender's, in milliseconds from any start
+	// Start ends any earlier subscription on this link.
+	Start bool
+	// All subscribes to every topic and every phone, as a hub does. Add then only says what need not be sent.
+	All        bool
+	Serverless bool // the sender has no server
+	Ask        bool // it wants to know who has been heard
+	Add        []Digest
+	Drop       []post.Topic
+	Phones     []event.PhoneID // whom it wants to know about; empty for no change
+}
+
+// A Digest says which posts of a topic a phone has.
+type Digest struct {
+	_     struct{} `cbor:",toarray"`
+	Topic post.Topic
+	Marks []Mark // the oldest first
+}
+
+// A Mark sums up the posts that are dated after the mark before it, and no later than Through.
+type Mark struct {
+	_       struct{} `cbor:",toarray"`
+	Through int64    // in Unix seconds
+	Count   int
+	Sum     uint32 // the exclusive or of the low halves of their hashes
+}
+
+// Posts is a batch for a subscriber, or an author's own posts for its hub.
+type Posts struct {
+	_      struct{} `cbor:",toarray"`
+	Clock  int64    // as in Watch
+	Read   uint32   // the number of the last Watch that the sender has had
+	Packed []byte   // see post.Stream
+	Fresh  int      // so many of the first posts are new; the rest are a backlog
+	More   bool     // more of the backlog waits for NextPosts
+	// Current says that no post is waiting for the receiver, apart from the backlogs of topics that are not yet Done.
+	Current bool
+	News    *PostsNews // nil in most batches
+}
+
+// PostsNews is what a batch says besides its posts.
+type PostsNews struct {
+	_     struct{}     `cbor:",toarray"`
+	Done  []post.Topic // all that the sender had of these has now been sent
+	Cut   []post.Topic // some posts of these were dropped to save memory
+	Fetch []Digest     // the sender lacks posts of these, which the receiver has
+	Yours *Heard       // in the answer to a Start: what the hub has of the receiver's own writes
+	// Unknown says that the sender has forgotten the subscription, which must be started again.
+	Unknown bool
+	// Echo is the earliest that the receiver's Clock can have read as the batch was sent. The ages in Heard count back from
+	// it, so a delay on the way cannot make a phone seem to have been heard later than it was.
+	Echo  int64
+	Heard []Heard
+}
+
+// Heard says that the sender has had all that a phone had posted by some moment.
+type Heard struct {
+	_     struct{} `cbor:",toarray"`
+	Phone event.PhoneID
+	Age   int64 // of that moment, in milliseconds
+	// Unposted is the last position of the phone's writes that a server has made safe, and that it does not post.
+	Unposted event.Position
+	Posted   stretch.Ranges // the writes that it has dealt with; only hubs and the phone itself are told
+}
+
+// NextPosts asks for more of a backlog.
+type NextPosts struct {
+	_ struct{} `cbor:",toarray"`
+}
