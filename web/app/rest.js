@@ -17,13 +17,13 @@ function attend() {
 }
 
 /**
- * Resolves when the next turn is due. Turns are far apart only while the charts are current and nobody is at the screen.
+ * Resolves when the next turn is due. Turns are far apart only while the charts are current, or cannot become so, and nobody is at the screen.
  * @param {Status} status
  * @param {boolean} formOpen
  */
 export function rest(status, formOpen) {
   const attended = formOpen || performance.now() - touched < attendedMs;
-  const catchingUp = status.online && status.lacks !== "";
+  const catchingUp = status.online ? status.lacks !== "" : status.copies.in_touch;
   return new Promise((rested) => {
     wake = () => rested(undefined);
     setTimeout(wake, attended || catchingUp ? briskMs : leisurelyMs);

@@ -61,18 +61,15 @@ function serverLine(status) {
   return noServerLine(status);
 }
 
-/**
- * Being in touch keeps this phone's records safer. It brings none of anyone else's to its charts, and must not seem to.
- * @param {Status} status
- */
+/** @param {Status} status */
 function noServerLine({ as_of, local, sending, copies }) {
   const uncopied = local + sending - copies.copied;
   if (uncopied === 0) allCopiedAt = performance.now();
   const copying = copies.in_touch && performance.now() - allCopiedAt < copyingMs;
   const sentences = [
-    copies.in_touch ? "No server, but in touch with other phones. Their new records do not show here." : "No server.",
-    copies.alone && "This phone is alone.",
-    as_of && `Charts are as of ${when(as_of)}.`,
+    copies.in_touch ? "No server, but in touch with other phones." : "No server.",
+    copies.alone && !copies.in_touch && "This phone is alone.",
+    as_of && !copies.in_touch && `Charts are as of ${when(as_of)}.`,
     uncopied > 0 && !copying
       ? `${count(uncopied, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`
       : "Keep working.",

@@ -1,7 +1,7 @@
 // What Go's internal/service/app answers, as JSON. Times are Unix milliseconds.
 
 export type Entity = { type: string; key: string };
-export type State = "local" | "copied" | "stamped" | "safe" | "refused";
+export type State = "local" | "copied" | "stamped" | "safe" | "refused" | "posted";
 export type Body = Record<string, string | string[] | number | boolean | undefined>;
 export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
 
@@ -181,6 +181,8 @@ export interface Chart extends Page, Summary {
   report_items?: string[];
   /** Newest first. */
   photos: Photo[];
+  /** The phones that may have given a dose unseen, while there is a hub and no server. */
+  unheard?: { name: string; since: number }[];
 }
 
 export type Photo = { picture: string; text: string; at: number };

@@ -6,6 +6,7 @@ import { when } from "./time.js";
 export const states = {
   local: "Only on this phone",
   copied: "On three phones",
+  posted: "From a colleague's phone",
   stamped: "Sending",
   safe: "Saved",
   refused: "Not accepted",

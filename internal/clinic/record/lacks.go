@@ -17,6 +17,8 @@ type Doubt struct {
 	Unheard    int   // how many phones have not been heard from, or -1 if it is only known that some have not
 	Offline    bool  // there is no server to ask
 	AsOf       int64 // when this copy was last known to be current, in Unix milliseconds; zero if never
+	// Live, if set, says how far colleagues' phones have kept an offline copy current since then.
+	Live string
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.
@@ -47,10 +49,12 @@ func (s Site) caveat(d Doubt) string {
 	switch {
 	case d.Offline && d.Rebuilding:
 		return "No server, and the last one was still gathering records, so this chart may lack anything."
-	case d.Offline && d.AsOf == 0:
+	case d.Offline && d.AsOf == 0 && d.Live == "":
 		return "No server: this chart has only what was written on this phone."
 	case d.Offline && (d.Gaps || d.Unheard != 0):
-		return s.caveat(Doubt{Offline: true, AsOf: d.AsOf}) + " Some earlier records may not have reached the server either."
+		return s.caveat(Doubt{Offline: true, AsOf: d.AsOf, Live: d.Live}) + " Some earlier records may not have reached the server either."
+	case d.Live != "":
+		return d.Live
 	case d.Offline:
 		return "No server: this chart is as of " + s.Clock(d.AsOf) + ", and may lack anything written since."
 	case d.Since != 0 && !d.Gaps:

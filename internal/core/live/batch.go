@@ -7,22 +7,23 @@ import (
 
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/pack"
 )
 
 const (
 	// Wi-Fi charges for each turn on the air, however little it carries. So a hub sends each subscriber a batch only once in
 	// a period, which grows with their number. Their turns are spread over the period, so they do not contend for the air.
 	periodPerPeer = 10 * time.Millisecond
-	longestPeriod = 1200 * time.Millisecond
+	longestPeriod = 1500 * time.Millisecond
 	// Another hub's members wait for its period too, so hubs pass posts to each other sooner.
 	hubPeriod = 150 * time.Millisecond
 
 	// A batch has about so many bytes of news, and so many of a backlog, before it is packed.
 	freshBytes   = 32 << 10
 	backlogBytes = 12 << 10
-	// Copying must not be starved. So a hub spends only so many bytes a second, which is about two fifths of a 20 Mbit/s
+	// Copying must not be starved. So a hub spends only so many bytes a second, which is about a third of a 20 Mbit/s
 	// channel. A turn on the air counts as turnBytes.
-	airRate   = 330 << 10
+	airRate   = 250 << 10
 	turnBytes = 450
 	// News may run further ahead of that rate than a backlog, which so gets only what is left.
 	backlogBurst = 200 * time.Millisecond
@@ -85,9 +86,7 @@ func (v *View) nextSlot(p *peer) time.Duration {
 	if period < hubPeriod { // with so few peers, turns are not worth saving
 		return v.time.Now
 	}
-	const stride = 633 // 1024 over the golden ratio, which spreads any run of links evenly
-	phase := period * time.Duration(p.Link*stride%1024) / 1024
-	return v.time.Now + period - (v.time.Now+phase)%period
+	return v.time.Now + period - (v.time.Now-p.feed.sentAt)%period
 }
 
 func (v *View) skipping() bool { return v.Shortcuts.Skipping != nil && v.Shortcuts.Skipping() }
@@ -124,12 +123,12 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 	}
 	news.Done = f.takeDone(&v.pool)
 	news.Cut = f.takeCut()
-	batch.Packed = p.out.Pack(posts)
+	batch.Signatures, batch.Packed = p.out.posts.Pack(posts)
 	if withBacklog {
 		batch.More = f.hasBacklog()
 		f.awaitsNext, f.pulled, f.urgent = batch.More, false, false
 	}
-	v.charge(len(batch.Packed))
+	v.charge(len(batch.Signatures) + len(batch.Packed))
 	if f.owesYours {
 		news.Yours = new(v.wordOn(p.Phone))
 	}
@@ -137,9 +136,9 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 		news.Heard, news.Echo, f.owesHeard = v.heardFor(p), (v.clock + p.offset).Milliseconds(), false
 	}
 	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard) > 0 || news.Yours != nil || news.Unknown {
-		batch.News = news
+		batch.News = p.out.news.Deflate(pack.Encode(news))
 	}
-	f.owesAnswer, f.owesYours, f.slotAt = false, false, 0
+	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now
 	v.cfg.Send(p.Link, batch)
 }
 

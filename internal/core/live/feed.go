@@ -35,6 +35,7 @@ type feed struct {
 
 	owesAnswer, owesHeard, owesYours bool
 
+	sentAt     time.Duration // when it was last sent a batch
 	slotAt     time.Duration // when its next batch is due; zero while nothing waits
 	awaitsNext bool          // it has been sent some of a backlog, and has not asked for more
 	pulled     bool          // it has asked for more, or for a new topic

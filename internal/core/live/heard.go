@@ -61,8 +61,8 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 
 func (v *View) wordOn(phone event.PhoneID) wire.Heard {
 	h := v.heard[phone]
-	age := v.clock - h.at + time.Millisecond // rounded up
-	return wire.Heard{Phone: phone, Age: age.Milliseconds(), Unposted: h.unposted, Posted: h.posted[:min(len(h.posted), wire.MaxPosted)]}
+	age := int64((v.clock - h.at + time.Second - 1) / time.Second)
+	return wire.Heard{Phone: phone, Age: age, Unposted: h.unposted, Posted: h.posted[:min(len(h.posted), wire.MaxPosted)]}
 }
 
 // takeHeard believes a peer about itself, and about others if it has answered this phone's subscription.
@@ -74,7 +74,7 @@ func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 			continue
 		}
 		old, known := v.heard[word.Phone]
-		at := sent - time.Duration(word.Age)*time.Millisecond
+		at := sent - time.Duration(word.Age)*time.Second
 		if known && at <= old.at {
 			continue
 		}
@@ -93,6 +93,6 @@ func (v *View) announce(phone event.PhoneID) {
 }
 
 func validHeard(word wire.Heard) bool {
-	const mostAge = 1 << 42 // over a century, and far from overflowing a Duration
+	const mostAge = 1 << 32 // over a century, and far from overflowing a Duration
 	return word.Age >= 0 && word.Age < mostAge && len(word.Posted) <= wire.MaxPosted && word.Posted.Valid()
 }

@@ -50,7 +50,11 @@ func (s *screens) offer(it *Item) {
 	}
 }
 
-// TakeArrived gives the writes that have come for the app's subscription since the last call. One may be given twice.
+// HasArrivals reports whether TakeArrived has anything to give.
+func (v *View) HasArrivals() bool { return len(v.screens.arrived) > 0 }
+
+// TakeArrived gives the writes that have come for the app's subscription since the last call, the phone's own included.
+// One may be given twice.
 func (v *View) TakeArrived() (writes []event.Event) {
 	for _, it := range v.screens.arrived {
 		e, _ := it.post.Event() // it was checked when it came
@@ -71,17 +75,17 @@ func (v *View) InTouch() bool {
 	return up != nil && up.watch.answered() && !up.watch.overdue && v.clock-up.spokeAt < InTouchFor
 }
 
-// Covers reports whether the phone has every post of a topic that its hub has had.
+// Covers reports whether the app has been given every post of a topic that its hub has had.
 func (v *View) Covers(topic post.Topic) bool {
-	if v.hub {
-		return v.screens.topics[topic] && !v.pool.isCut(topic)
-	}
-	c := v.coverage(topic)
-	return c.done && !c.cut
+	cut := v.hub && v.pool.isCut(topic) || v.coverage(topic).cut
+	return v.screens.topics[topic] && !cut && !v.CatchingUp(topic)
 }
 
-// CatchingUp reports whether the hub has yet to send what it has of a topic.
-func (v *View) CatchingUp(topic post.Topic) bool { return !v.hub && !v.coverage(topic).done }
+// CatchingUp reports whether the hub has yet to send what it has of a topic, or the app has yet to take that.
+func (v *View) CatchingUp(topic post.Topic) bool {
+	untaken := slices.ContainsFunc(v.screens.arrived, func(it *Item) bool { return slices.Contains(it.topics, topic) })
+	return untaken || !v.hub && !v.coverage(topic).done
+}
 
 func (v *View) coverage(topic post.Topic) coverage {
 	if v.uplink == nil || v.uplink.watch.topics[topic] == nil || !v.screens.topics[topic] {
@@ -95,16 +99,26 @@ type Question uint32
 
 // Ask has the hub send at once what it has for this phone. If it does not answer, another is asked.
 func (v *View) Ask() Question {
+	v.Renew()
+	v.asked = Question(v.watches + 1)
+	return v.asked
+}
+
+// Renew renews the phone's subscriptions now, which shows whether its hub is still there.
+func (v *View) Renew() {
 	for _, p := range v.peers {
 		if p.watch != nil {
 			p.watch.renewAt = 0
 		}
 	}
-	return Question(v.watches + 1)
 }
 
-// Answered reports whether a hub has sent all that it had when it was asked. A hub that knows of no other answers itself.
+// Answered reports whether a hub has sent all the news that it had when it was asked, and all of the urgent topics.
+// A hub that knows of no other answers itself.
 func (v *View) Answered(q Question) bool {
+	if s := &v.screens; slices.ContainsFunc(s.order[:min(s.urgent, len(s.order))], v.CatchingUp) {
+		return false
+	}
 	asked := false
 	for _, p := range v.peers {
 		if w := p.watch; w != nil && w.current >= uint32(q) {

@@ -72,8 +72,9 @@ type Route struct {
 // A Situation is how the phone stands with its server and with other phones.
 type Situation struct {
 	Serverless bool
+	Rush       bool          // the phones have just lost their server, and their handshakes and first copies need the air
 	Congested  bool          // the copies that this hub passes on are being held up
-	HasMembers bool          // other phones have dialled this one
+	Standby    bool          // so many phones have dialled this one that it should be ready to take over from their hub
 	Routes     []Route       // to hubs, the best first
 	Lag        time.Duration // how long hubs' answers have lately taken
 }
@@ -98,8 +99,9 @@ type View struct {
 	hub        bool // the phone subscribes to everything, and answers for who has been heard
 
 	peers   []*peer
-	uplink  *peer // the hub that it subscribes at and posts to; nil if it has none
-	watches uint32
+	uplink  *peer    // the hub that it subscribes at and posts to; nil if it has none
+	watches uint32   // the number of the last Watch
+	asked   Question // the last
 
 	pool    pool
 	heard   map[event.PhoneID]hearing
@@ -112,7 +114,7 @@ type View struct {
 // A peer is the phone at the other end of a link.
 type peer struct {
 	Route
-	in, out  post.Stream
+	in, out  struct{ posts, news post.Stream }
 	offset   time.Duration // its clock is ahead of View.clock by at least this
 	spokeAt  time.Duration // by View.clock; zero if it has said nothing
 	failedAt time.Duration // by Time.Running, when it last left a Watch unanswered
@@ -202,7 +204,7 @@ func (v *View) Step(s Situation) {
 		return
 	}
 	v.keepUntil = v.time.Now + keepFor
-	v.chooseRole(s.HasMembers)
+	v.chooseRole(s.Standby)
 	v.chooseUplink(s)
 	v.postOwnWrites()
 	for _, p := range v.peers {
@@ -224,9 +226,9 @@ func (v *View) rest() {
 	}
 }
 
-// chooseRole makes the phone a hub while it has members, and until it has passed on all that they posted.
-func (v *View) chooseRole(hasMembers bool) {
-	if hasMembers {
+// chooseRole makes the phone a hub while others subscribe here or may, and until it has passed on all that they posted.
+func (v *View) chooseRole(standby bool) {
+	if standby || slices.ContainsFunc(v.peers, func(p *peer) bool { return !p.Dialled && p.feed.started }) {
 		v.setHub(true)
 	} else if up := v.uplink; up != nil && up.feed.all && !up.feed.waiting() {
 		v.setHub(false)
@@ -312,9 +314,7 @@ func (v *View) add(from *peer, it *Item, fresh bool) {
 	}
 	v.pool.add(it)
 	v.keepUntil = v.time.Now + keepFor
-	if from != nil {
-		v.screens.offer(it)
-	}
+	v.screens.offer(it)
 	for _, p := range v.peers {
 		if p != from && p.feed.wants(it) {
 			p.feed.queue(it, fresh)

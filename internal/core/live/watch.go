@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 const (
@@ -44,6 +45,9 @@ func (w *watch) answered() bool { return w.read >= w.first }
 // chooseUplink stays with a hub for as long as that answers, since each change costs a digest of every topic.
 func (v *View) chooseUplink(s Situation) {
 	old := v.uplink
+	if old == nil && s.Rush && !v.hub && uint32(v.asked) <= v.watches {
+		return
+	}
 	if old != nil {
 		w := old.watch
 		late := w.read < w.sent && v.time.Running-w.waitsSince > answerWithin+s.Lag
@@ -161,10 +165,10 @@ func (v *View) sendWatch(p *peer, message *wire.Watch) {
 }
 
 func (v *View) onPosts(p *peer, batch *wire.Posts) error {
-	news := cmp.Or(batch.News, &wire.PostsNews{})
-	posts, err := p.in.Unpack(batch.Packed)
-	if err != nil || !validNews(news) {
-		return cmp.Or(err, errMalformed)
+	posts, errPosts := p.in.posts.Unpack(batch.Signatures, batch.Packed)
+	news, errNews := p.unpackNews(batch.News)
+	if err := cmp.Or(errPosts, errNews); err != nil {
+		return err
 	}
 	p.offset = time.Duration(batch.Clock)*time.Millisecond - v.clock
 	for i, one := range posts {
@@ -185,6 +189,15 @@ func (v *View) onPosts(p *peer, batch *wire.Posts) error {
 	v.takeHeard(p, news)
 	v.trim()
 	return nil
+}
+
+func (p *peer) unpackNews(packed []byte) (*wire.PostsNews, error) {
+	news := &wire.PostsNews{}
+	encoded, err := p.in.news.Inflate(packed)
+	if len(encoded) > 0 && (pack.Decode(encoded, news) != nil || !validNews(news)) {
+		return nil, errMalformed
+	}
+	return news, err
 }
 
 func validNews(n *wire.PostsNews) bool {

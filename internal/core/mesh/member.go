@@ -110,7 +110,7 @@ func (m *Mesh) strike(l *link) {
 	r := l.route
 	r.strikes++
 	r.struckAt = m.running
-	m.view.Ask()
+	m.view.Renew()
 	r.dueAt = 0 // if it does not answer that either, the link is closed
 	if r.strikes >= maxStrikes && l.target != nil {
 		l.target.demotedUntil = m.now + demotedFor

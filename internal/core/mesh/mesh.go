@@ -71,8 +71,8 @@ type Output struct {
 	Close  []Link // this also ends a Dial
 	// Discover asks the host to look once for hubs on the local network, and to give them to Discovered.
 	Discover bool
-	// Seen is the colleagues' writes that have come for the subscription in View.
-	Seen []event.Event
+	// Posts says that colleagues' writes are waiting to be taken from the View.
+	Posts bool
 }
 
 // A Situation is how the phone stands with its server and its disk.
@@ -180,7 +180,7 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 	} else {
 		m.closeAll()
 	}
-	m.out.Seen = m.view.TakeArrived()
+	m.out.Posts = m.view.HasArrivals()
 	out, m.out = m.out, Output{}
 	return out, copied
 }

@@ -1,7 +1,7 @@
 package mesh
 
 import (
-	"slices"
+	"time"
 
 	"lifeboat/internal/core/live"
 	"lifeboat/internal/format/wire"
@@ -10,6 +10,9 @@ import (
 )
 
 // This file lends the mesh's links to package live.
+
+// A phone subscribes between one and two times this long, for each phone of the site, after it has lost its server.
+const viewWaitPerPhone = 20 * time.Millisecond
 
 // View is the phone's live view of what its colleagues write.
 func (m *Mesh) View() *live.View { return m.view }
@@ -36,7 +39,8 @@ func (l *link) viewRoute() live.Route {
 func (m *Mesh) stepView() {
 	s := live.Situation{
 		Serverless: m.serverless(), Lag: m.author.lag, Congested: m.now < m.hub.congestedUntil,
-		HasMembers: slices.ContainsFunc(m.hub.members, func(l *link) bool { return l.twin == nil }),
+		Standby: len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself
+		Rush:    m.now-m.servedAt < m.perPhone(viewWaitPerPhone)+m.spread(m.perPhone(viewWaitPerPhone)),
 	}
 	for _, l := range m.routes() {
 		if l.twin == nil {

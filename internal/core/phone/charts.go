@@ -17,8 +17,9 @@ type Chart struct {
 
 // asking is what a link has asked the server of charts in use, in one term.
 type asking struct {
-	list, charts bool       // an answer is awaited
-	answer       *wire.List // until the host takes it
+	list, charts bool          // an answer is awaited
+	answer       *wire.List    // until the host takes it
+	stamped      *wire.Stamped // likewise
 }
 
 // Awaiting reports whether a list, and whether a batch of charts, has been asked for and has not come.
@@ -29,7 +30,7 @@ func (p *Phone) Awaiting() (list, charts bool) {
 	return p.link.asking.list, p.link.asking.charts
 }
 
-// Ask sends a wire.AskChart, AskCharts or AskList. Charts come in a later Output, and a list from TakeList.
+// Ask sends a wire.AskChart, AskCharts, AskList or AskStamped. Charts come in a later Output, and the rest from TakeList and TakeStamped.
 // With no server it does nothing.
 func (p *Phone) Ask(request wire.Message) {
 	l := p.link
@@ -50,6 +51,14 @@ func (p *Phone) TakeList() (answer *wire.List) {
 	if p.link != nil {
 		answer = p.link.asking.answer
 		p.link.asking.answer = nil
+	}
+	return answer
+}
+
+// TakeStamped gives the server's last answer to an AskStamped, once.
+func (p *Phone) TakeStamped() (answer *wire.Stamped) {
+	if p.link != nil {
+		answer, p.link.asking.stamped = p.link.asking.stamped, nil
 	}
 	return answer
 }

@@ -134,6 +134,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onAskChart(c, m)
 	case *wire.AskCharts:
 		s.onAskCharts(c, m)
+	case *wire.AskStamped:
+		return s.onAskStamped(c, m)
 	case *wire.AskList:
 		s.reads.lister.Ask(c, m)
 	case *wire.Roster: // the phone has had these from its peers

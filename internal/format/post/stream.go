@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// MaxBatchBytes bounds the posts of one batch, unpacked.
-	MaxBatchBytes = 256 << 10
-	windowBytes   = 8 << 10
+	// MaxBatchBytes bounds one batch, unpacked.
+	MaxBatchBytes = 1 << 20
+	windowBytes   = 32 << 10
 )
 
 // A Stream is one direction of one link. A batch has too few posts to compress alone, so each is deflated with the end of
@@ -26,14 +26,10 @@ var deflaters = sync.Pool{New: func() any {
 	return w
 }}
 
-// Pack deflates some posts, each after its length. No posts give no bytes.
-func (s *Stream) Pack(posts []Post) []byte {
-	if len(posts) == 0 {
+// Deflate packs any bytes.
+func (s *Stream) Deflate(plain []byte) []byte {
+	if len(plain) == 0 {
 		return nil
-	}
-	var plain []byte
-	for _, p := range posts {
-		plain = append(binary.AppendUvarint(plain, uint64(len(p))), p...)
 	}
 	var packed bytes.Buffer
 	w, _ := deflaters.Get().(*flate.Writer)
@@ -46,8 +42,8 @@ func (s *Stream) Pack(posts []Post) []byte {
 	return packed.Bytes()
 }
 
-// Unpack undoes Pack. It does not check the posts.
-func (s *Stream) Unpack(packed []byte) (posts []Post, err error) {
+// Inflate undoes Deflate.
+func (s *Stream) Inflate(packed []byte) ([]byte, error) {
 	if len(packed) == 0 {
 		return nil, nil
 	}
@@ -56,18 +52,35 @@ func (s *Stream) Unpack(packed []byte) (posts []Post, err error) {
 		return nil, ErrMalformed
 	}
 	s.slide(plain)
-	for len(plain) > 0 {
-		size, n := binary.Uvarint(plain)
-		if n <= 0 || size <= uint64(signatureBytes) || size > uint64(len(plain)-n) {
-			return nil, ErrMalformed
-		}
-		end := n + int(size)
-		posts, plain = append(posts, slices.Clone(plain[n:end])), plain[end:]
-	}
-	return posts, nil
+	return plain, nil
 }
 
 func (s *Stream) slide(plain []byte) {
 	s.window = append(s.window, plain[max(0, len(plain)-windowBytes):]...)
 	s.window = slices.Delete(s.window, 0, max(0, len(s.window)-windowBytes))
+}
+
+// Pack gives the signatures of some posts, which nothing can compress, and their writes, deflated each after its length.
+func (s *Stream) Pack(posts []Post) (signatures, packed []byte) {
+	var plain []byte
+	for _, p := range posts {
+		signatures = append(signatures, p[:signatureBytes]...)
+		plain = append(binary.AppendUvarint(plain, uint64(len(p)-signatureBytes)), p[signatureBytes:]...)
+	}
+	return signatures, s.Deflate(plain)
+}
+
+// Unpack undoes Pack. It does not check the posts.
+func (s *Stream) Unpack(signatures, packed []byte) (posts []Post, err error) {
+	plain, err := s.Inflate(packed)
+	for len(plain) > 0 {
+		size, n := binary.Uvarint(plain)
+		if n <= 0 || size > uint64(len(plain)-n) || len(signatures) < signatureBytes {
+			return nil, ErrMalformed
+		}
+		end := n + int(size)
+		posts = append(posts, slices.Concat(signatures[:signatureBytes], plain[n:end]))
+		signatures, plain = signatures[signatureBytes:], plain[end:]
+	}
+	return posts, err
 }

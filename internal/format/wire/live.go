@@ -59,15 +59,15 @@ type Mark struct {
 
 // Posts is a batch for a subscriber, or an author's own posts for its hub.
 type Posts struct {
-	_      struct{} `cbor:",toarray"`
-	Clock  int64    // as in Watch
-	Read   uint32   // the number of the last Watch that the sender has had
-	Packed []byte   // see post.Stream
-	Fresh  int      // so many of the first posts are new; the rest are a backlog
-	More   bool     // more of the backlog waits for NextPosts
+	_                  struct{} `cbor:",toarray"`
+	Clock              int64    // as in Watch
+	Read               uint32   // the number of the last Watch that the sender has had
+	Signatures, Packed []byte   // see post.Stream
+	Fresh              int      // so many of the first posts are new; the rest are a backlog
+	More               bool     // more of the backlog waits for NextPosts
 	// Current says that no post is waiting for the receiver, apart from the backlogs of topics that are not yet Done.
 	Current bool
-	News    *PostsNews // nil in most batches
+	News    []byte // a PostsNews, deflated in a stream of its own; empty in most batches
 }
 
 // PostsNews is what a batch says besides its posts.
@@ -89,7 +89,7 @@ type PostsNews struct {
 type Heard struct {
 	_     struct{} `cbor:",toarray"`
 	Phone event.PhoneID
-	Age   int64 // of that moment, in milliseconds
+	Age   int64 // of that moment, in seconds, rounded up
 	// Unposted is the last position of the phone's writes that a server has made safe, and that it does not post.
 	Unposted event.Position
 	Posted   stretch.Ranges // the writes that it has dealt with; only hubs and the phone itself are told

@@ -38,6 +38,7 @@ func newDirector(s *stage.Stage, everyLine bool) *director {
 	d.routine = d.agenda.measure(s, firstFault(s.Scenario), s.Scenario.LeadInS)
 	if end, ok := outageWindowEnd(s.Scenario); ok {
 		d.outage = d.agenda.measure(s, end, s.Scenario.OutageRealS)
+		s.TimeViews(end-s.Scenario.OutageRealS, end+s.Scenario.OutageRealS) // the window may end late
 	}
 	_, steps := splitTimeline(s.Scenario)
 	for _, step := range steps {

@@ -96,7 +96,7 @@ func (h *Host) carryOut(ctx context.Context, s step) {
 		}
 	}
 	h.servePeers(ctx, s.Peers)
-	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || len(s.Peers.Seen) > 0 || s.Hangup != nil) {
+	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || s.Peers.Posts || s.Hangup != nil) {
 		h.cfg.Report(s.Output)
 	}
 	for _, done := range slices.Concat(s.flushers, s.settlers) {

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
@@ -45,7 +46,7 @@ type Config struct {
 	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
 	Zone   string // the name of the phone's own time zone
-	// DialHub, if set, opens links to native phones, so that writes are copied while there is no server.
+	// DialHub, if set, opens links to native phones, so that writes are copied and seen while there is no server.
 	DialHub transport.Dialer
 	// Clock times the phone's records. The default is the system's.
 	Clock clock.Source
@@ -56,22 +57,24 @@ type Config struct {
 type App struct {
 	cfg Config
 
-	mu         sync.Mutex
-	host       *phonehost.Host   // nil until the phone has an identity
-	chartCache *chartcache.Cache // see files
-	unfiled    []phone.Pending   // the outbox at the start, which the chart cache may not have saved
-	void       event.Spans       // the positions that servers' revocations keep out of the history
-	board      *board
-	answers    map[event.Entity]*answer // the server's word on the charts that were asked for
-	open       opened
-	last       phone.Notice // how far the latest write has got
-	version    int          // changes whenever a screen may have to
-	pace       pace
-	listed     listed
-	behind     behind
-	saving     saving
-	typed      []string       // a server's address, from the user
-	lastZone   *time.Location // see zone
+	mu           sync.Mutex
+	host         *phonehost.Host   // nil until the phone has an identity
+	chartCache   *chartcache.Cache // see files
+	unfiled      []phone.Pending   // the outbox at the start, which the chart cache may not have saved
+	void         event.Spans       // the positions that servers' revocations keep out of the history
+	board        *board
+	answers      map[event.Entity]*answer // the server's word on the charts that were asked for
+	open         opened
+	last         phone.Notice // how far the latest write has got
+	version      int          // changes whenever a screen may have to
+	pace         pace
+	listed       listed
+	behind       behind
+	saving       saving
+	stampedQuery stampedQuery
+	checking     []event.Entity // the charts that a form was last checked against
+	typed        []string       // a server's address, from the user
+	lastZone     *time.Location // see zone
 
 	chartsErased bool // since a server said that the phone is revoked
 }
@@ -97,7 +100,7 @@ func (a *App) start() error {
 	a.void = p.Roster().Void()
 	a.host = phonehost.Start(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
-		Clock: a.cfg.Clock, DialPeer: a.cfg.DialHub, PeerURLs: direct.URLs,
+		Clock: a.cfg.Clock, DialPeer: a.cfg.DialHub, PeerURLs: direct.URLs, Topics: topics.Of,
 	})
 	return nil
 }
@@ -172,6 +175,9 @@ func (a *App) report(out phone.Output) {
 	}
 	for _, chart := range out.Charts {
 		a.takeChart(chart)
+	}
+	if out.Peers.Posts && a.host != nil {
+		a.filePosts()
 	}
 	a.version++
 }

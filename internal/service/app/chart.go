@@ -20,7 +20,7 @@ type Page struct {
 	Lacks    string                   `json:"lacks"`    // one plain sentence
 	Complete bool                     `json:"complete"` // that sentence is good news
 	Earlier  int                      `json:"earlier"`  // how many records are left out
-	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes
+	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes, and of colleagues' that have no stamp
 	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
 }
 
@@ -29,6 +29,8 @@ type Chart struct {
 	clinic.Patient
 	Page
 	Photos []Photo `json:"photos"`
+	// Unheard is the phones that may have given a dose unseen, while there is a hub and no server.
+	Unheard []Unheard `json:"unheard,omitempty"`
 }
 
 // A UnitChart is a blood unit's screen.
@@ -44,6 +46,7 @@ func (a *App) chart(q Query) Chart {
 		a.open.patient = p
 		a.open.key = q.Key
 		a.noticeOvertaken(p.Chains)
+		a.subscribeIfServerless()
 	}
 	a.fetch(a.open.entities)
 	return a.trim(*a.open.patient, q.Lines)
@@ -63,7 +66,11 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
-	return Chart{Patient: p, Page: page, Photos: taken}
+	chart := Chart{Patient: p, Page: page, Photos: taken}
+	if engine := a.host.Status(); !serving(engine) {
+		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard
+	}
+	return chart
 }
 
 func (a *App) unitChart(q Query) UnitChart {
@@ -101,6 +108,8 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 		page.noteTime(r)
 		if r.ID.Phone == self {
 			page.States[r.ID] = event.Safe // nothing else leaves the outbox
+		} else if r.Position.Seq == 0 && !r.Missing {
+			page.States[r.ID] = posted
 		}
 	}
 	outbox := a.outbox()

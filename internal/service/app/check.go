@@ -7,6 +7,9 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/live"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -24,13 +27,16 @@ const (
 )
 
 // A check weighs what staff are about to do. It first reads what the phone has received, and asks the server for
-// charts that are in doubt.
+// charts that are in doubt. With no server, it asks a hub.
 type check struct {
 	*App
 	began   time.Time
 	charts  []event.Entity // those that are in doubt
 	unread  bool           // there was no time to read all that could bear on them
 	waiting bool           // its next try may know more
+
+	question live.Question // zero until a hub has been asked
+	answered bool          // what the hub had was on the charts before this try began
 }
 
 // checked tries a check until it lacks nothing that is on its way, or its patience is gone.
@@ -61,6 +67,7 @@ func (c *check) once(try func() error) error {
 		return errNotJoined
 	}
 	c.unread = !c.chartsErased && c.fileFor(time.Now().Add(stint), slices.Concat(c.open.entities, c.charts))
+	c.filePosts()
 	c.waiting = false
 	return try()
 }
@@ -79,6 +86,23 @@ func (c *check) consult(entity event.Entity) (answered bool) {
 	answered = said != nil && !said.heard.Before(c.began) || c.ask(entity, engine, time.Since(c.began)+time.Millisecond)
 	c.waiting = c.waiting || !answered
 	return answered
+}
+
+// askHub has a hub send at once what it has of some charts, if there is no server. It reports whether that has all come.
+func (c *check) askHub(charts []event.Entity) (answered bool) {
+	if serving(c.host.Status()) || c.answered {
+		return c.answered
+	}
+	if c.question == 0 {
+		c.checking = charts
+		c.subscribe()
+		c.view(func(v *live.View) { c.question = v.Ask() })
+	}
+	c.host.Do(func(p *phone.Phone, _ clock.Now) {
+		c.answered = p.Mesh().View().Answered(c.question)
+		c.waiting = c.waiting || p.Mesh().InTouch()
+	})
+	return false
 }
 
 func (c *check) doubtsOfUnread() []string {
@@ -117,6 +141,7 @@ func isMissingAllergy(e event.Entry) bool {
 
 // doubtsOfUnit says so if the phone cannot tell whether a unit has been used.
 func (c *check) doubtsOfUnit(key string) []string {
+	c.askHub([]event.Entity{unit(key)})
 	u, _ := c.site().Blood().Unit(key) // reading the chart cache cannot fail
 	used := u.Fate == blood.FateTransfused || u.Fate == blood.FateDiscarded
 	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {

@@ -8,7 +8,7 @@ import (
 
 // Copies is how the phone stands with other phones, which matters while it has no server.
 type Copies struct {
-	InTouch bool `json:"in_touch"` // it is linked to a hub
+	InTouch bool `json:"in_touch"` // a hub is answering it
 	Alone   bool `json:"alone"`    // it has found none; while it is still looking, neither of these is true
 	Copied  int  `json:"copied"`   // its own unsaved writes that three phones hold
 	Carried int  `json:"carried"`  // the writes that it holds for other phones
@@ -16,7 +16,7 @@ type Copies struct {
 
 func (a *App) copies(engine phone.Status) Copies {
 	c := Copies{Copied: engine.Copied, Carried: engine.Carried}
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { c.InTouch, c.Alone = p.Mesh().InTouch(), p.Mesh().Alone() })
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { c.InTouch, c.Alone = p.Mesh().View().InTouch(), p.Mesh().Alone() })
 	return c
 }
 

@@ -6,11 +6,13 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
 const (
-	colleaguesUnheard = "There is no server, so this phone cannot tell whether a colleague has given this dose. Ask before you give it."
+	colleaguesUnheard = "There is no server and no other phone has answered, so this phone cannot tell whether a colleague has given this dose. Ask before you give it."
+	mayHaveGiven      = "A colleague may have given this dose. Ask before you give it."
 	dosesNotGathered  = "Records are still being gathered, so a colleague may have given this dose. Ask before you give it."
 )
 
@@ -21,16 +23,23 @@ func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 		standing, _ := a.judge(chain, engine)
 		return standing == rebuilding
 	}
-	return record.Doubt{Offline: !serving(engine), Rebuilding: serving(engine) && slices.ContainsFunc(chains, gathering)}
+	if !serving(engine) {
+		return record.Doubt{Offline: !a.blindSpotOf(chains, engine).none()}
+	}
+	return record.Doubt{Rebuilding: slices.ContainsFunc(chains, gathering)}
 }
 
 // doubtsOfColleagues has staff ask before they give a dose that may have been given already.
 func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []string {
 	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Body: w.Body}})
+	engine, answered := c.host.Status(), c.askHub(who.Chains)
 	switch doubt := c.doubtOfDoses(who.Chains); {
-	case draft.Kind != record.KindDose || !drugs.Given(draft) || !c.host.Status().Enrolled:
-	case doubt.Offline:
+	case draft.Kind != record.KindDose || !drugs.Given(draft) || !engine.Enrolled:
+	case !serving(engine) && !answered:
 		return []string{colleaguesUnheard}
+	case doubt.Offline:
+		b := c.blindSpotOf(who.Chains, engine)
+		return []string{words.Joined(" ", b.partial, c.nameUnheard(b.unheard), mayHaveGiven)}
 	case doubt.Rebuilding:
 		return []string{dosesNotGathered}
 	}

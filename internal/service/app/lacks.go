@@ -92,7 +92,7 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 // lacks gives a chart's sentence, and whether it says that nothing that care needs is missing.
 func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentence string, complete bool) {
 	engine := a.host.Status()
-	doubt := record.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine)}
+	doubt := record.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine), Live: a.liveCaveat(entities, engine)}
 	var brief, unchecked, past bool
 	leftOut := 0
 	for _, entity := range entities {
@@ -192,6 +192,8 @@ func (a *App) boardLacks(engine phone.Status) string {
 		return fmt.Sprintf("This phone is behind on %d charts. Patients, allergies and blood may be missing.", n)
 	case !serving(engine) && a.assurance(engine).Standing == rebuilding:
 		return "No server, and the last one was still gathering records. Patients may be missing, or have left."
+	case !serving(engine) && listedAt != 0 && a.inTouch():
+		return a.liveBoardLacks(engine)
 	case !serving(engine) && listedAt != 0:
 		return "No server: anything written on other phones since it was last heard is missing."
 	case !a.listed.fresh() || a.behind.folding:

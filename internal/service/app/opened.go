@@ -10,14 +10,15 @@ import (
 
 // opened is the chart that was last shown.
 type opened struct {
-	entities []event.Entity
-	related  []event.Entity // the units that a patient was given, or the patients that a unit went to
-	shown    map[event.ID]bool
-	news     []event.Entry   // the last that were filed since, apart from the routine
-	moreNews bool            // there were others before those
-	untold   []event.Span    // the positions of news that staff have been shown neither on the chart nor on a form
-	patient  *clinic.Patient // its fold, for as long as that stands
-	key      string
+	entities    []event.Entity
+	related     []event.Entity // the units that a patient was given, or the patients that a unit went to
+	shown       map[event.ID]bool
+	news        []event.Entry   // the last that were filed since, apart from the routine
+	moreNews    bool            // there were others before those
+	untold      []event.Span    // the positions of news that staff have been shown neither on the chart nor on a form
+	untoldPosts []event.ID      // the same, of news that has no position
+	patient     *clinic.Patient // its fold, for as long as that stands
+	key         string
 }
 
 // mostNews is how many records a form is told of at once.
@@ -48,6 +49,8 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 			o.news = append(o.news[max(len(o.news)-mostNews+1, 0):], *e)
 			if e.Position.Seq != 0 {
 				o.untold = append(o.untold, e.Position.Span())
+			} else {
+				o.untoldPosts = append(o.untoldPosts, e.ID)
 			}
 		}
 	} else if record.TypeOf(entity) == record.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
@@ -76,6 +79,9 @@ func (a *App) news(focus event.Entity) (lines []string) {
 	if !a.open.moreNews {
 		a.open.untold = slices.DeleteFunc(a.open.untold, func(at event.Span) bool {
 			return slices.ContainsFunc(a.open.news, func(e event.Entry) bool { return e.Position == at.First() })
+		})
+		a.open.untoldPosts = slices.DeleteFunc(a.open.untoldPosts, func(id event.ID) bool {
+			return slices.ContainsFunc(a.open.news, func(e event.Entry) bool { return e.ID == id })
 		})
 	}
 	a.open.news = nil

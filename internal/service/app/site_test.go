@@ -35,6 +35,7 @@ type testSite struct {
 	cfg       server.Config
 	store     *memstore.Store
 	fileCache *memstore.FileCache
+	hubs      testHubs
 
 	mu     sync.Mutex
 	server *server.Server // nil while it is down
@@ -187,6 +188,7 @@ func (s *testSite) enrol(name, ward string) offline {
 
 func (s *testSite) open(cfg Config) offline {
 	cfg.Dial = s.dial
+	cfg.DialHub = s.hubs.dial
 	cfg.Origin = "https://site.test"
 	a := must(Open(cfg))
 	s.t.Cleanup(a.Close)

@@ -27,6 +27,8 @@ type pace struct {
 	unread int    // entries
 	lacks  string // as the screens were last told
 	copied int    // writes of the outbox, likewise
+	// subscribed is the app's version when the engine was last told which topics the screens rest on.
+	subscribed int
 
 	term  event.Term
 	asOf  int64
@@ -75,6 +77,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.noticeWard(engine.Self.Ward)
 	a.noticeBasis()
 	a.keepInTouch(on, engine)
+	a.keepSubscribed(engine)
 	a.file(until, func(it runstore.Item) bool { return it.Span.Len() <= smallItem })
 	if on.Focus != nil {
 		a.fetch(a.open.entities)
@@ -90,7 +93,9 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		a.file(until, func(runstore.Item) bool { return true })
 	}
 	a.fold(until)
+	a.keepSubscribed(engine)
 	a.catchUp(engine)
+	a.settlePosts(engine)
 	if len(a.board.stale) == 0 {
 		save = a.save(engine, on.Visible, until)
 	}

@@ -43,11 +43,14 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 // basis is what the author of a write could have read of its charts.
 func (a *App) basis(w event.Write) event.Basis {
 	untold := event.SpansOf(a.open.untold...)
+	self := a.host.Status().Self.Phone
 	site := a.site()
 	read := site.Read
 	site.Read = func(entity event.Entity) ([]event.Entry, error) {
 		entries, err := read(entity)
-		return slices.DeleteFunc(entries, func(e event.Entry) bool { return untold.Has(e.Position) }), err
+		return slices.DeleteFunc(entries, func(e event.Entry) bool {
+			return untold.Has(e.Position) || e.ID.Phone != self && slices.Contains(a.open.untoldPosts, e.ID)
+		}), err
 	}
 	basis, _ := site.Basis(w) // reading the chart cache cannot fail
 	shown := a.files().Shown(w.Entities[0]).Minus(untold)

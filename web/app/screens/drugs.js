@@ -50,9 +50,20 @@ export function drugSection(chart) {
     );
   };
   return section("Drugs", [
+    ...unheardPhones(chart),
     ...dosesToSort(chart),
     ...chart.orders.toSorted((a, b) => wantedAt(a) - wantedAt(b)).map(row),
   ]);
+}
+
+/**
+ * Lists the phones that may have given one of the chart's drugs unseen.
+ * @param {Chart} chart
+ */
+function unheardPhones({ orders, unheard = [] }) {
+  if (orders.length === 0 || unheard.length === 0) return [];
+  const each = unheard.map(({ name, since }) => (since ? `${name} since ${when(since)}` : name));
+  return [h("p", { class: "lacks caution" }, `Doses from these phones may not show: ${each.join(", ")}.`)];
 }
 
 /**

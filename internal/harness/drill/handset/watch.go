@@ -58,10 +58,12 @@ func (b *Board) attach(host *phonehost.Host) {
 	b.subscribe()
 }
 
-func (b *Board) take(writes []event.Event) {
-	b.Shown(writes)
+func (b *Board) take() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var writes []event.Event
+	b.host.Do(func(p *phone.Phone, _ clock.Now) { writes = p.Mesh().View().TakeArrived() })
+	b.Shown(writes)
 	changed := false
 	for i := range writes {
 		e := &writes[i]

@@ -23,15 +23,21 @@ func (s *Stage) newViewer(phone int) *viewer {
 	v := &viewer{shown: map[event.ID]float64{}}
 	v.board.Ward = workload.WardName(phone % s.Scenario.Phones.Wards)
 	v.board.Shown = func(writes []event.Event) {
-		v.mu.Lock()
-		defer v.mu.Unlock()
 		for i := range writes {
-			if _, again := v.shown[writes[i].ID]; !again && s.timedOutage.has(writes[i].ID, s.Site.Book) {
-				v.shown[writes[i].ID] = s.Clock.T()
+			if s.timedOutage.has(writes[i].ID, s.Site.Book) {
+				v.noteShown(writes[i].ID, s.Clock.T())
 			}
 		}
 	}
 	return v
+}
+
+func (v *viewer) noteShown(id event.ID, t float64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, again := v.shown[id]; !again {
+		v.shown[id] = t
+	}
 }
 
 func (v *viewer) setOpen(open bool, t float64) {

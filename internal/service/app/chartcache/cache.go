@@ -33,10 +33,11 @@ type Cache struct {
 	asOf    int64        // when that list was right, in Unix milliseconds
 	void    event.Spans  // positions that a revocation keeps out of the history
 
-	decoded decoded
-	again   rereading
-	space   space
-	index   *clinic.Index // of the cards; see kin
+	filedIDs map[event.Entity]map[event.ID]bool // see idsOn
+	decoded  decoded
+	again    rereading
+	space    space
+	index    *clinic.Index // of the cards; see kin
 }
 
 // progress is what has been filed of the engine's items.
@@ -58,6 +59,8 @@ type progress struct {
 	Cleared map[event.Entity]event.Spans
 	// Sought is the other positions that, by that answer, may hide one and are on no reachable phone.
 	Sought map[event.Entity]event.Spans
+	// Posted is the charts that have been given colleagues' records with no stamp, and may still have some.
+	Posted map[event.Entity]bool
 	// Assurance is how current all this is. Releases up to 0.6.0 stored none, and went by the time of the list.
 	Assurance *Assurance
 }
@@ -83,7 +86,8 @@ func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *C
 	}
 	c := &Cache{
 		store: st, changed: changed, cards: map[event.Entity]*Card{}, trays: map[event.Entity][]byte{},
-		read: saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
+		filedIDs: map[event.Entity]map[event.ID]bool{},
+		read:     saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
 	}
 	if c.read.Assurance == nil {
 		c.Assure(Assurance{AsOf: saved.AsOf})
@@ -121,6 +125,7 @@ func (c *Cache) Save() {
 	c.store.Put(contentsKey, pack.Record(packed))
 	c.store.Delete(firstContentsKey)
 	c.space.contents = len(packed)
+	clear(c.filedIDs)
 	c.dropStrays()
 }
 

@@ -52,7 +52,7 @@ func chartKey(entity event.Entity) string {
 	return chartPrefix + event.Digest([]byte(entity.Type + "\x00" + entity.Key)).String()[:32]
 }
 
-// History gives an entity's events in history order, once each, and then the phone's own unstamped writes.
+// History gives an entity's events in history order, once each, and then the writes that have no stamp.
 // The caller may change the slice, but nothing that its entries point to.
 func (c *Cache) History(entity event.Entity) []event.Entry {
 	stamps := c.stamps(entity)
@@ -68,8 +68,8 @@ func (c *Cache) History(entity event.Entity) []event.Entry {
 	return append(c.asServed(entity, order.Arrange(entries[:stamped])), entries[stamped:]...)
 }
 
-// stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
-// writes that have no known stamp, as they were written. The caller must not change them.
+// stamps gives what is filed of an entity: its entries by position, second stamps included, and then the
+// writes that have no known stamp, as they were filed. The caller must not change them.
 func (c *Cache) stamps(entity event.Entity) []event.Entry {
 	card := c.cards[entity]
 	if card == nil || card.Depth == Unfollowed {

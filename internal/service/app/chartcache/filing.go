@@ -141,9 +141,13 @@ func (card *Card) noteAmendment(kind string) {
 // noteBeginning takes a chart that starts after the list, with the record that charts start with, to have no past.
 // If it has one, the next list shows that.
 func (c *Cache) noteBeginning(card *Card, kind string) {
-	if meant := record.KindOf(kind); !card.Met && (meant == record.KindRegister || meant == record.KindBloodReceive) {
+	if !card.Met && begins(kind) {
 		card.Vouched = c.listedThrough()
 	}
+}
+
+func begins(kind string) bool {
+	return record.KindOf(kind) == record.KindRegister || record.KindOf(kind) == record.KindBloodReceive
 }
 
 // FileChart files the server's answer about one entity.

@@ -137,9 +137,10 @@ func (c *Cache) relax(need func(event.Entity) Need) {
 	}
 }
 
+// listed reports whether a chart is in use: by the server's list, or by what colleagues have posted since.
 func (c *Cache) listed(card *Card) bool {
 	_, listed := c.list.Find(card.Entity)
-	return listed
+	return listed || c.read.Posted[card.Entity] && card.Ward != ""
 }
 
 // tidy brings one card's stored chart up to date, or drops it if it has long been idle.
@@ -238,6 +239,8 @@ func (c *Cache) unfollow(card *Card) {
 	delete(c.again.entities, card.Entity)
 	delete(c.read.Cleared, card.Entity)
 	delete(c.read.Sought, card.Entity)
+	delete(c.read.Posted, card.Entity)
+	delete(c.filedIDs, card.Entity)
 }
 
 func (c *Cache) forget(card *Card) {

@@ -1,0 +1,102 @@
+package chartcache
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// This file has the records that colleagues posted while there was no server. They are filed and stored like the phone's
+// own unstamped writes, so they stay on their charts through a restart and a rebuild. A stamped copy takes one's place.
+
+// FilePost files a colleague's write, unless it is here already. Where ours is true of an entity, that is followed in full.
+func (c *Cache) FilePost(e event.Event, now int64, ours func(e *event.Entry, entity int) bool) (filed bool) {
+	entry := &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))}
+	for i, entity := range e.Entities {
+		if !record.Folded(entity) || c.idsOn(entity)[e.ID] {
+			continue
+		}
+		// A post can come days after it was written, and must not keep a patient who has left on the phone for longer.
+		card := c.card(entity, max(c.Card(entity).Used, min(e.Time, now)))
+		if begins(e.Kind) && card.Vouched.Term == 0 && (!card.Met || c.hasOnlyPosts(card)) {
+			card.Vouched = c.listedThrough()
+		}
+		if isUnit(entity) || ours(entry, i) {
+			card.deepen(Full)
+		} else {
+			card.deepen(Brief)
+		}
+		card.noteAmendment(e.Kind)
+		if c.read.Posted == nil {
+			c.read.Posted = map[event.Entity]bool{}
+		}
+		c.read.Posted[entity], c.idsOn(entity)[e.ID], filed = true, true, true
+		c.file(card, entry)
+	}
+	return filed
+}
+
+// hasOnlyPosts reports whether all that has been met of a chart is unstamped. Posts need not come in order.
+func (c *Cache) hasOnlyPosts(card *Card) bool {
+	return c.read.Posted[card.Entity] && !card.Owed && len(card.Tally.Held)+len(card.Tally.Holes) == 0
+}
+
+// idsOn names some of the events that are on a chart: all that were there when its first post since the last save came.
+func (c *Cache) idsOn(entity event.Entity) map[event.ID]bool {
+	if c.filedIDs[entity] == nil {
+		ids := map[event.ID]bool{}
+		for _, e := range c.stamps(entity) {
+			ids[e.ID] = e.Body != nil
+		}
+		c.filedIDs[entity] = ids
+	}
+	return c.filedIDs[entity]
+}
+
+// Posted lists the charts that may have colleagues' records with no stamp.
+func (c *Cache) Posted() []event.Entity { return slices.Collect(maps.Keys(c.read.Posted)) }
+
+// Unstamped names a chart's records that have no stamp here, but for those of one phone.
+func (c *Cache) Unstamped(entity event.Entity, self event.PhoneID) (ids []event.ID) {
+	for _, e := range c.stamps(entity) {
+		if e.Position.Seq == 0 && e.ID.Phone != self {
+			ids = append(ids, e.ID)
+		}
+	}
+	if _, readable := c.decoded.charts[entity]; readable && len(ids) == 0 {
+		delete(c.read.Posted, entity)
+	}
+	return ids
+}
+
+// DropUnstamped takes some records off a chart, if they still have no stamp.
+func (c *Cache) DropUnstamped(entity event.Entity, drop func(event.ID) bool) {
+	var canonical []byte
+	dropped := false
+	for _, e := range c.stamps(entity) {
+		if e.Position.Seq == 0 && drop(e.ID) {
+			dropped = true
+		} else {
+			canonical = e.Append(canonical)
+		}
+	}
+	if _, readable := c.decoded.charts[entity]; readable && dropped {
+		c.put(c.cards[entity], [][]byte{pack.Deflate(canonical)})
+		c.decoded.drop(entity)
+		c.changed(entity, nil)
+	}
+}
+
+// Reaches reports whether every chart that is not behind has its entries at a position, and those of that term before it.
+func (c *Cache) Reaches(at event.Position) bool {
+	span := at.Span()
+	if listed := c.listedThrough(); listed.Term < at.Term {
+		span.From = 1
+	} else if listed.Before(at) {
+		span.From = listed.Seq + 1
+	}
+	return at.Seq == 0 || c.list.Header.Held.Union(c.read.Held.Whole).Covers(span)
+}

@@ -1,0 +1,74 @@
+package app
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"lifeboat/internal/clinic/topics"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/link/pipe"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/rtc/direct"
+	"lifeboat/internal/host/transport"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// testHubs is a site's native phones, which apps reach over links in memory.
+type testHubs struct {
+	mu     sync.Mutex
+	byPort map[uint16]*phonehost.Host
+}
+
+type pipeCaller struct{ pipe.End }
+
+func (pipeCaller) Admit() {}
+
+// startHub enrols a native phone, and has it listen.
+func (s *testSite) startHub(name, ward string) *phonehost.Host {
+	records := memstore.New()
+	s.do(func(srv *server.Server) {
+		must(0, phone.Create(records, must(srv.Invite(name, ward, true)), rand.Reader))
+	})
+	host := phonehost.Start(must(phone.Open(records, phone.Config{})), phonehost.Config{
+		Store: records, Dial: s.dial, DialPeer: s.hubs.dial, PeerURLs: direct.URLs, Topics: topics.Of,
+	})
+	s.t.Cleanup(host.Close)
+	s.hubs.mu.Lock()
+	if s.hubs.byPort == nil {
+		s.hubs.byPort = map[uint16]*phonehost.Host{}
+	}
+	port := uint16(7000 + len(s.hubs.byPort))
+	s.hubs.byPort[port] = host
+	s.hubs.mu.Unlock()
+	host.Listening([]string{fmt.Sprint("127.0.0.1:", port), fmt.Sprintf("webrtc=%d/%s", port, strings.Repeat("A", 43))}, true)
+	time.Sleep(5 * time.Second)
+	return host
+}
+
+func (h *testHubs) dial(ctx context.Context, url string) (transport.Link, error) {
+	address, _, err := direct.ParseURL(url)
+	h.mu.Lock()
+	host := h.byPort[address.Port()]
+	h.mu.Unlock()
+	if host == nil {
+		return nil, errors.Join(err, errors.New("no hub is there"))
+	}
+	near, far := pipe.New(context.WithoutCancel(ctx), 1<<14)
+	go host.Answer(pipeCaller{far})
+	return near, nil
+}
+
+// useAll keeps several apps on their screens for a while.
+func useAll(d time.Duration, apps ...offline) {
+	var using sync.WaitGroup
+	for _, a := range apps {
+		using.Go(func() { a.use(d, onScreen) })
+	}
+	using.Wait()
+}

@@ -1,0 +1,195 @@
+package app
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	morphineOrder = `"body":{"drug":"morphine","dose":"5 mg","route":"IV","every_h":4}`
+	morphineDose  = `"body":{"drug":"morphine","dose":"5 mg","route":"IV","given":true}`
+	cefazolinDose = `"body":{"drug":"cefazolin","dose":"1 g","route":"IV","given":true}`
+)
+
+// A darkWard is two nurses of ward A, whose patient P-1 is due morphine. Its hub belongs to another ward.
+type darkWard struct {
+	*testSite
+	hub       *phonehost.Host
+	amal, bea offline
+}
+
+// inWard runs a test on a ward whose server is still there.
+func inWard(t *testing.T, test func(*testing.T, *darkWard)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &darkWard{testSite: newTestSite(t, 1024)}
+		w.hub = w.startHub("desk", "office")
+		w.amal, w.bea = w.enrol("amal", "A"), w.enrol("bea", "A")
+		w.amal.write("P-1", "register", `"body":{"name":"Omar","ward":"A"}`)
+		w.amal.write("P-1", "drug_order", morphineOrder)
+		w.work(time.Minute)
+		test(t, w)
+	})
+}
+
+func (w *darkWard) work(d time.Duration) { useAll(d, w.amal, w.bea) }
+
+func (w *darkWard) loseServer() {
+	w.stop()
+	w.work(5 * time.Second)
+}
+
+func (w *darkWard) reopen(a *offline) {
+	a.Close()
+	*a = w.open(Config{Store: a.records, Cache: a.cache})
+}
+
+func (a offline) warningsOf(dose string) string {
+	draft := fmt.Sprintf(`{"write":{"type":"patient","key":"P-1","kind":"drug_dose",%s},"now":%d}`, dose, now())
+	return strings.Join(ask[[]string](a, "warnings", draft), " | ")
+}
+
+// wantDue checks how the morphine stands on a phone, and whom it names as unheard.
+func (a offline) wantDue(state string, unheard ...string) Chart {
+	a.t.Helper()
+	chart := a.chartOf("P-1")
+	var names []string
+	for _, u := range chart.Unheard {
+		names = append(names, u.Name)
+	}
+	if got := chart.Orders[0].DueState; got != state || !slices.Equal(names, unheard) {
+		a.t.Fatalf("due is %q with %v unheard, want %q with %v: %s", got, names, state, unheard, chart.Lacks)
+	}
+	return chart
+}
+
+func TestADoseFormAsksTheHubBeforeItWarns(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.loseServer()
+		w.bea.wantDue(drugs.DueYes)
+		if got := w.bea.warningsOf(morphineDose); got != "" {
+			t.Errorf("with everyone heard, the dose that is due draws: %s", got)
+		}
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.amal.write("P-1", "allergy", `"body":{"substance":"cefazolin"}`)
+		synctest.Wait()
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "amal") {
+			t.Errorf("a second dose draws: %s", got)
+		}
+		if got := w.bea.warningsOf(cefazolinDose); !strings.Contains(got, "llerg") {
+			t.Errorf("cefazolin draws: %s", got)
+		}
+		w.hub.Close()
+		if got := w.bea.warningsOf(cefazolinDose); !strings.Contains(got, colleaguesUnheard) {
+			t.Errorf("with no hub, a dose draws: %s", got)
+		}
+	})
+}
+
+func TestADoseIsNotPlainlyDueWhileAPhoneOfTheWardIsUnheard(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.loseServer()
+		w.work(10 * time.Minute)
+		w.amal.Close()
+		left := now()
+		w.bea.use(30*time.Second, onScreen)
+		if since := w.bea.wantDue(drugs.DueUnknown, "amal").Unheard[0].Since; since > left || since < left-10_000 {
+			t.Errorf("amal is said to be unheard from %d ms after she left", since-left)
+		}
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "No word from amal since") {
+			t.Errorf("a dose draws: %s", got)
+		}
+		w.reopen(&w.amal)
+		w.work(3 * time.Second)
+		w.bea.wantDue(drugs.DueYes)
+	})
+}
+
+func TestADoseThatWasSavedAsTheServerDiedIsShown(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		id := w.amal.write("P-1", "drug_dose", morphineDose)
+		w.amal.use(time.Second, onScreen)
+		if state := w.amal.chartOf("P-1").States[id]; state != event.Safe {
+			t.Fatalf("the dose is %s", state)
+		}
+		w.loseServer()
+		if w.bea.wantDue(drugs.DueYes).Orders[0].LastDose == 0 {
+			t.Error("the dose is not shown")
+		}
+	})
+}
+
+func TestAnAppThatWasClosedDoesNotVouchForWhatOnlyTheServerHad(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.startHub("store", "office")
+		w.bea.Close()
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.amal.use(time.Minute, onScreen)
+		w.stop()
+		w.reopen(&w.bea)
+		w.reopen(&w.amal)
+		w.work(20 * time.Second)
+		w.bea.wantDue(drugs.DueUnknown, "amal")
+	})
+}
+
+func TestAnAppThatOpensLateCatchesUpWithoutTheAuthor(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.bea.Close()
+		w.stop()
+		w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"office"}`)
+		w.amal.write("P-2", "allergy", `"body":{"substance":"cefazolin"}`)
+		w.amal.write("P-2", "move", `"body":{"ward":"A"}`)
+		w.amal.write("P-3", "register", `"body":{"name":"Idris","ward":"office"}`)
+		ask[event.ID](w.amal, "write", `{"type":"blood_unit","key":"B-1","kind":"blood_receive","body":{"group":"O+"}}`)
+		w.amal.use(time.Minute, onScreen)
+		w.amal.Close()
+		w.reopen(&w.bea)
+		w.bea.use(3*time.Second, onScreen)
+		rows := ask[[]Row](w.bea, "board", "null")
+		if i := slices.IndexFunc(rows, func(r Row) bool { return r.Key == "P-2" }); len(rows) != 2 || i < 0 || len(rows[i].Allergies) != 1 {
+			t.Errorf("the board lacks the patient who was moved in, or their allergy: %+v", rows)
+		}
+		if found := ask[Found](w.bea, "find", `"idris"`); len(found.Matches) != 1 {
+			t.Errorf("Find gives %+v", found)
+		}
+		if units := ask[[]Bag](w.bea, "units", "null"); len(units) != 1 {
+			t.Errorf("the blood list has %+v", units)
+		}
+	})
+}
+
+func TestAColleaguesRecordStaysUntilItIsStamped(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.loseServer()
+		w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
+		id := w.amal.write("P-1", "drug_dose", morphineDose)
+		w.work(20 * time.Second)
+		w.amal.Close()
+		w.hub.Close()
+		w.reopen(&w.bea)
+		if state := w.bea.chartOf("P-1").States[id]; state != posted {
+			t.Fatalf("after a restart, the dose's state is %q", state)
+		}
+		w.replace()
+		for step := range 400 {
+			if step == 200 {
+				w.reopen(&w.amal)
+			}
+			w.bea.use(250*time.Millisecond, onScreen)
+			if chart := w.bea.chartOf("P-1"); chart.Records != 3 || len(w.bea.boardKeys()) != 2 {
+				t.Fatalf("at step %d the chart has %d records, and the board %v", step, chart.Records, w.bea.boardKeys())
+			}
+		}
+		if state := w.bea.chartOf("P-1").States[id]; state != "" || len(w.bea.files().Posted()) > 0 {
+			t.Errorf("the stamped dose's state is %q, and %v still wait", state, w.bea.files().Posted())
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package app
+
+import (
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// Most of colleagues' posts give way to their stamped copies. But a server sends no copy of a record that care no longer
+// needs, and the post would then stay for ever as the newest thing on its chart. So the app asks which of the rest have stamps.
+
+const (
+	askStampedEvery = 10 * time.Second
+	// chartsAtOnce is how many charts are read for one question.
+	chartsAtOnce = 64
+)
+
+// stampedQuery is one round of that.
+type stampedQuery struct {
+	charts   []event.Entity
+	asked    time.Time
+	answered time.Time // zero until the answer has come
+	stamped  stretch.Ranges
+}
+
+// settlePosts drops a post once its chart is complete by a list that was made after the post was stamped. It also drops
+// those of a revoked phone, which count only if the server has them.
+func (a *App) settlePosts(engine phone.Status) {
+	q := &a.stampedQuery
+	if !serving(engine) || a.rebuilding(engine) || !a.listed.fresh() {
+		*q = stampedQuery{}
+		return
+	}
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		if answer := p.TakeStamped(); answer != nil {
+			q.stamped, q.answered = answer.IDs, time.Now()
+		}
+	})
+	switch {
+	case !q.answered.IsZero() && a.listed.adopted.After(q.answered):
+		a.dropSettled(engine.Self.Phone)
+		*q = stampedQuery{asked: q.asked}
+	case q.answered.IsZero() && since(q.asked) >= askStampedEvery:
+		a.askStamped(engine.Self.Phone)
+	}
+}
+
+func (a *App) askStamped(self event.PhoneID) {
+	charts := a.files().Posted() // in no fixed order, so that each gets its turn
+	a.stampedQuery = stampedQuery{charts: charts[:min(len(charts), chartsAtOnce)], asked: time.Now()}
+	var ids []stretch.Range
+	for _, chart := range a.stampedQuery.charts {
+		for _, id := range a.files().Unstamped(chart, self) {
+			ids = append(ids, stretch.Only(id))
+		}
+	}
+	if len(ids) > 0 {
+		question := &wire.AskStamped{IDs: stretch.RangesOf(ids[:min(len(ids), wire.MaxAskedStamped)]...)}
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(question) })
+	}
+}
+
+func (a *App) dropSettled(self event.PhoneID) {
+	settled := func(id event.ID) (revoked bool) {
+		a.host.Do(func(p *phone.Phone, _ clock.Now) {
+			author, _ := p.Roster().Member(id.Phone)
+			revoked = author.Revoked && !author.Retired && !author.Written.Has(id)
+		})
+		return id.Phone != self && (revoked || a.stampedQuery.stamped.Has(id))
+	}
+	for _, chart := range a.stampedQuery.charts {
+		if !a.files().Behind(chart) {
+			a.files().DropUnstamped(chart, settled)
+			a.saving.unsaved = true
+		}
+	}
+}

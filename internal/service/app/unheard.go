@@ -1,0 +1,176 @@
+package app
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/topics"
+	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/core/live"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// This file says what a phone that is in touch with a hub may still not know.
+
+const (
+	stillCatchingUp = "This phone is still fetching what colleagues have written on this chart."
+	notAllPosts     = "This phone may lack some earlier records of this chart."
+	// mostNamed is how many phones a sentence names. The chart lists them all.
+	mostNamed = 3
+)
+
+// An Unheard is a phone that may have recorded care which is not shown.
+type Unheard struct {
+	Name string `json:"name"`
+	// Since is when that may begin, in Unix milliseconds. It is zero if the phone has never had a server's charts.
+	Since int64 `json:"since"`
+}
+
+// A blindSpot is what the live view cannot vouch for on one chart.
+type blindSpot struct {
+	alone   bool   // no hub is in touch
+	partial string // why the chart may lack even what the hub has heard
+	unheard []Unheard
+}
+
+func (b blindSpot) none() bool { return !b.alone && b.partial == "" && len(b.unheard) == 0 }
+
+// blindSpotOf is for a phone with no server.
+func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSpot) {
+	if b.alone = !a.inTouch(); b.alone {
+		return b
+	}
+	_, listedAt := a.files().List()
+	// The list of a server that was still rebuilding comes with no assurance.
+	assured := listedAt != 0 && listedAt == a.assurance(engine).AsOf
+	if !assured || slices.ContainsFunc(chains, func(chain event.Entity) bool { return a.partial(chain, false) }) {
+		b.partial = notAllPosts
+	}
+	a.view(func(v *live.View) {
+		for _, chain := range chains {
+			for _, topic := range topics.Care(chain) {
+				if v.CatchingUp(topic) {
+					b.partial = stillCatchingUp
+				} else if !v.Covers(topic) {
+					b.partial = notAllPosts
+				}
+			}
+		}
+	})
+	b.unheard = a.unheardIn(a.wardsOf(chains), engine)
+	return b
+}
+
+// wardsOf gives the ward that a patient is in, and the one that the last server knew them to be in.
+func (a *App) wardsOf(chains []event.Entity) (wards []string) {
+	list, _ := a.files().List()
+	for _, chain := range chains {
+		line, _ := list.Find(chain)
+		wards = append(wards, line.Wards...)
+		if ward := a.files().Card(chain).Ward; ward != "" {
+			wards = append(wards, ward)
+		}
+	}
+	if len(wards) == 0 {
+		return []string{""}
+	}
+	return wards
+}
+
+// staffOf gives the other devices that serve some wards. A phone of no ward serves them all, and any phone may serve a ward
+// that has none.
+func (a *App) staffOf(wards []string) (staff []roster.Member) {
+	self := a.host.Status().Self
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { staff = slices.Clone(p.Roster().Members()) })
+	serves, anyone := map[string]bool{"": true}, false
+	staffed := roster.Wards(slices.Values(staff))
+	for _, ward := range wards {
+		hasPhone := false
+		for _, name := range staffed {
+			if stays.SameWard(name, ward) {
+				serves[name], hasPhone = true, true
+			}
+		}
+		anyone = anyone || !hasPhone
+	}
+	return slices.DeleteFunc(staff, func(m roster.Member) bool {
+		return m.Line == self.Line || m.Revoked || m.WrittenOff || !anyone && !serves[m.Ward]
+	})
+}
+
+// unheardIn gives the phones of some wards that may have written what this one has not been sent, the last heard first.
+func (a *App) unheardIn(wards []string, engine phone.Status) (unheard []Unheard) {
+	staff, siteNow, asOf, files := a.staffOf(wards), a.siteNow(), a.asOf(engine), a.files()
+	devices := map[event.PhoneID]int{engine.Self.Phone: 1}
+	for _, member := range staff {
+		devices[member.Phone]++
+	}
+	a.view(func(v *live.View) {
+		for _, member := range staff {
+			switch heard, ok := v.Heard(member.Phone); {
+			// A hub cannot tell two copies of a phone apart.
+			case !ok || devices[member.Phone] > 1 || !files.Reaches(heard.Unposted):
+				unheard = append(unheard, Unheard{Name: member.Name, Since: asOf})
+			case heard.Ago > live.InTouchFor:
+				unheard = append(unheard, Unheard{Name: member.Name, Since: siteNow - heard.Ago.Milliseconds()})
+			}
+		}
+	})
+	slices.SortFunc(unheard, func(x, y Unheard) int { return cmp.Or(cmp.Compare(y.Since, x.Since), cmp.Compare(x.Name, y.Name)) })
+	return unheard
+}
+
+// nameUnheard gives a sentence that names the first few of some phones, or nothing if there are none.
+func (a *App) nameUnheard(unheard []Unheard) string {
+	if len(unheard) == 0 {
+		return ""
+	}
+	var parts []string
+	site := a.site()
+	for _, u := range unheard[:min(len(unheard), mostNamed)] {
+		if u.Since == 0 {
+			parts = append(parts, u.Name)
+		} else {
+			parts = append(parts, u.Name+" since "+record.Site(site).Clock(u.Since))
+		}
+	}
+	if more := len(unheard) - mostNamed; more > 0 {
+		parts = append(parts, fmt.Sprintf("or %d more", more))
+	}
+	return "No word from " + strings.Join(parts, ", ") + "."
+}
+
+// liveCaveat takes the place of a chart's word that it is only as of the last server. It is empty if that word stands.
+func (a *App) liveCaveat(chains []event.Entity, engine phone.Status) string {
+	if serving(engine) {
+		return ""
+	}
+	b := a.blindSpotOf(chains, engine)
+	if b.alone {
+		return ""
+	}
+	return words.Joined(" ", cmp.Or(b.partial, "No server: this chart has what the phones in touch have written."), a.nameUnheard(b.unheard))
+}
+
+// liveBoardLacks is boardLacks for a phone that is in touch with a hub.
+func (a *App) liveBoardLacks(engine phone.Status) string {
+	sentence := "No server: this has what the phones in touch have written."
+	a.view(func(v *live.View) {
+		for _, topic := range []post.Topic{topics.Ward(a.board.Ward), topics.Patients, topics.Blood} { // the last to be caught up on
+			if v.CatchingUp(topic) {
+				sentence = "No server: this phone is still fetching what colleagues have written."
+			} else if !v.Covers(topic) {
+				sentence = "No server: patients and blood from early in this outage may be missing."
+			}
+		}
+	})
+	return words.Joined(" ", sentence, a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
+}
