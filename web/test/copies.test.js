@@ -4,16 +4,12 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { controlsCutOff, screenshot } from "./browser.js";
-import { NativePhone } from "./native.js";
-import { Phone } from "./phone.js";
+import { enrolAmongHubs, NativePhone } from "./native.js";
 import { eventually, Site } from "./site.js";
-import { storedText } from "./stored.js";
+/** @import { Phone } from "./phone.js" */
 /** @import { TestContext } from "node:test" */
 
-const inTouch = "No server, but in touch with other phones. Their new records do not show here.";
-
-/** How many hubs' certificates a phone has stored. @param {Phone} phone */
-const storedHubs = async (phone) => new Set((await storedText(phone.page)).match(/webrtc=\d+\/.{43}/g)).size;
+const inTouch = "No server, but in touch with other phones.";
 
 /**
  * Founds a site with some native phones, of which the first is the best hub, and two browsers that know of them all.
@@ -26,13 +22,7 @@ async function siteWithHubs(t, natives) {
   const first = new NativePhone(site, "hub-0", "--powered").start();
   const others = Array.from({ length: natives - 1 }, (_, i) => new NativePhone(site, `hub-${i + 1}`).start());
   t.after(() => Promise.all([first, ...others].map((hub) => hub.destroy())));
-  /** @param {string} name */
-  async function enrol(name) {
-    const phone = await Phone.enrol(site, { name, carer: "Amina" });
-    t.after(() => phone.close());
-    await eventually(async () => assert.equal(await storedHubs(phone), natives));
-    return phone;
-  }
+  const enrol = (/** @type {string} */ name) => enrolAmongHubs(t, site, name, natives);
   const [author, holder] = await Promise.all([enrol("author"), enrol("holder")]);
   return { site, first, others, author, holder };
 }

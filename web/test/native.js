@@ -1,9 +1,13 @@
 // A native phone, for browsers to use as their hub.
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
-import { binary } from "./site.js";
+import { Phone } from "./phone.js";
+import { binary, eventually } from "./site.js";
+import { storedText } from "./stored.js";
+/** @import { TestContext } from "node:test" */
 /** @import { Site } from "./site.js" */
 
 /** One enrolment of `lifeboat phone run`. */
@@ -30,6 +34,15 @@ export class NativePhone {
     return this;
   }
 
+  /** Takes the phone out of everyone's reach, with all that it has in memory. */
+  pause() {
+    this.#process?.kill("SIGSTOP");
+  }
+
+  resume() {
+    this.#process?.kill("SIGCONT");
+  }
+
   async kill() {
     if (this.#process?.kill("SIGKILL")) await once(this.#process, "exit");
   }
@@ -39,4 +52,19 @@ export class NativePhone {
     await this.kill();
     rmSync(this.data, { recursive: true, force: true });
   }
+}
+
+/**
+ * Enrols a browser, and waits until it has stored the certificates of so many hubs.
+ * @param {TestContext} t
+ * @param {Site} site
+ * @param {string} name
+ * @param {number} hubs
+ */
+export async function enrolAmongHubs(t, site, name, hubs) {
+  const phone = await Phone.enrol(site, { name, carer: "Amina" });
+  t.after(() => phone.close());
+  const stored = async () => new Set((await storedText(phone.page)).match(/webrtc=\d+\/.{43}/g)).size;
+  await eventually(async () => assert.equal(await stored(), hubs));
+  return phone;
 }

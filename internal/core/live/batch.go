@@ -136,7 +136,7 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 		news.Heard, news.Echo, f.owesHeard = v.heardFor(p), (v.clock + p.offset).Milliseconds(), false
 	}
 	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard) > 0 || news.Yours != nil || news.Unknown {
-		batch.News = p.out.news.Deflate(pack.Encode(news))
+		batch.News = p.out.news.Compress(pack.Encode(news))
 	}
 	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now
 	v.cfg.Send(p.Link, batch)

@@ -12,13 +12,14 @@
 //  1. A post is kept, shown or passed on only if its author signed it, and is on the roster and not revoked.
 //  2. A phone counts as heard at some moment only if all that it had posted by then, on the topics that are covered, has
 //     arrived here. So word of who was heard never overtakes a post, and no delay makes that moment later.
-//  3. A topic that has lost a post to a limit is marked as cut, here and wherever the post would have gone. It is not covered.
+//  3. A topic that has lost a post, to a limit or a revocation, is marked as cut, here and wherever the post would have gone. It is not covered.
 //  4. Nothing is written to a disk, and memory is bounded: for each topic, for each peer, and in all.
 //  5. A phone that has a server sends nothing, unless a phone that has none has lately asked it to.
 //
 // # Where things are
 //
 //	view.go    the inputs, and the order in which things are done
+//	take.go    checking a post, and passing it on
 //	pool.go    the posts in memory; digest.go compares two phones' posts
 //	author.go  posting the phone's own writes
 //	watch.go   a subscriber's side of a link; screens.go is what the app asks of it

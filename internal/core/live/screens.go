@@ -58,9 +58,7 @@ func (v *View) HasArrivals() bool { return len(v.screens.arrived) > 0 }
 func (v *View) TakeArrived() (writes []event.Event) {
 	for _, it := range v.screens.arrived {
 		e, _ := it.post.Event() // it was checked when it came
-		if _, trusted := v.cfg.KeyOf(e.ID.Phone); trusted {
-			writes = append(writes, e)
-		}
+		writes = append(writes, e)
 	}
 	v.screens.arrived = nil
 	return writes

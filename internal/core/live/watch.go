@@ -193,7 +193,7 @@ func (v *View) onPosts(p *peer, batch *wire.Posts) error {
 
 func (p *peer) unpackNews(packed []byte) (*wire.PostsNews, error) {
 	news := &wire.PostsNews{}
-	encoded, err := p.in.news.Inflate(packed)
+	encoded, err := p.in.news.Expand(packed)
 	if len(encoded) > 0 && (pack.Decode(encoded, news) != nil || !validNews(news)) {
 		return nil, errMalformed
 	}

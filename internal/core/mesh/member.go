@@ -14,6 +14,8 @@ const (
 	answerTimeout = 8 * time.Second
 	// A hub is left once so many offers in a row have come to nothing.
 	maxStrikes = 3
+	// Fewer are forgiven after this long. Authors then come back to one hub, whose batches serve them all.
+	forgiveAfter = time.Minute
 )
 
 // A route is what a member knows of one of its hubs.
@@ -49,6 +51,9 @@ func (m *Mesh) routes() (routes []*link) {
 func (m *Mesh) reportPresence() {
 	for _, l := range m.routes() {
 		r := l.route
+		if r.strikes < maxStrikes && m.running-r.struckAt > forgiveAfter {
+			r.struckAt = 0
+		}
 		// An idle hub has no use for its own room, which takes some work to find.
 		full := (l.twin == nil || len(m.hub.members) > 1) && m.full()
 		changed := !r.told.Self.Equal(m.self) || r.told.Full != full

@@ -67,7 +67,7 @@ type Posts struct {
 	More               bool     // more of the backlog waits for NextPosts
 	// Current says that no post is waiting for the receiver, apart from the backlogs of topics that are not yet Done.
 	Current bool
-	News    []byte // a PostsNews, deflated in a stream of its own; empty in most batches
+	News    []byte // a PostsNews, compressed in a stream of its own; empty in most batches
 }
 
 // PostsNews is what a batch says besides its posts.

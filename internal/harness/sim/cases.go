@@ -33,6 +33,10 @@ const (
 	CameFromHolder Case = "a server had a write from its holder"
 	CarriedLocked  Case = "a holder locked what it carried"
 
+	WriteSeen     Case = "an app showed a colleague's write with no server"
+	HeardChecked  Case = "an app was held to its word that it had heard a phone"
+	ViewsDemanded Case = "every app had to show its colleagues' writes with no server"
+
 	CheckpointMatched  Case = "a history matched an earlier checkpoint"
 	CheckpointExcepted Case = "a checkpoint covered entries that were written off or void"
 	AbsencesCounted    Case = "entries that no index names were counted by chart"
@@ -43,7 +47,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
-	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked,
+	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, WriteSeen, HeardChecked, ViewsDemanded,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -22,6 +22,7 @@ type client struct {
 	stranger  bool
 	link      *link
 	peers     map[mesh.Link]*peerEnd
+	screen    screen
 	address   string // where other phones find it
 	redialAt  time.Duration
 	failures  int
@@ -37,6 +38,8 @@ type client struct {
 
 func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {
 	c := &client{process: process{world: w, disk: d}, name: name, engine: engine, radio: r, offset: offset, peers: map[mesh.Link]*peerEnd{}}
+	c.screen.shown = map[event.ID]bool{}
+	engine.Mesh().View().Topics = topicsOf
 	c.drain = c.act
 	c.fed()
 	return c
@@ -96,6 +99,7 @@ func (c *client) hangUp() {
 // act syncs the disk before anything that the engine has said goes out.
 func (c *client) act() {
 	out := c.engine.Drain(c.world.clock(*c.offset))
+	c.showPosts()
 	k := c.link
 	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && idle(out.Peers) && !c.disk.Dirty() {
 		return

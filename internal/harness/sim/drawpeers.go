@@ -54,7 +54,7 @@ func (a *author) darkSpell() {
 		a.say("wait %s", a.between(20*time.Millisecond, 5*time.Second))
 	}
 	if a.IntN(3) == 0 {
-		a.say("copies_settle")
+		a.say("views_settle")
 	}
 	victim := a.one()
 	for range a.IntN(3) {

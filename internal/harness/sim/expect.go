@@ -22,20 +22,22 @@ func (w *World) expect(l line) error {
 
 func (w *World) factsOf(subject string) (map[string]any, error) {
 	if phones, err := scenario.ParseSelector(subject); err == nil {
-		var local, stamped, copied, carried, locked int
+		var local, stamped, copied, carried, locked, seen, silent int
 		for _, n := range phones.List(len(w.phones)) {
 			status := w.phones[n].app.engine.Status()
 			local += status.Local
 			stamped += status.Stamped
 			copied += status.Copied
 			carried += status.Carried
+			shown, unheard := w.phones[n].viewFacts()
+			seen, silent = seen+shown, silent+unheard
 			for _, it := range w.phones[n].app.engine.Carried().Items() {
 				if it.Locked {
 					locked += it.IDs.Len()
 				}
 			}
 		}
-		return map[string]any{"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked}, nil
+		return map[string]any{"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked, "seen": seen, "silent": silent}, nil
 	}
 	m := w.machine(subject)
 	if m.leader == nil {

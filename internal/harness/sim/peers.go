@@ -63,6 +63,7 @@ func (d *device) tendPeers() {
 		}
 	}
 	c.engine.Mesh().SetEnabled(w.clock(d.offset), d.offline == 0 && d.asleep == 0)
+	d.tendScreen()
 }
 
 // actOnPeers carries out what the mesh has asked for, once the disk is synced.
@@ -170,6 +171,10 @@ func (e *peerEnd) send(data []byte) {
 		for _, f := range m.Parts {
 			f.Part.Data[dice.IntN(len(f.Part.Data))] ^= 1 << dice.IntN(8)
 		}
+	case *wire.Posts:
+		if faults.garbled > 0 && len(m.Signatures) > 0 {
+			m.Signatures[dice.IntN(len(m.Signatures))] ^= 1 << dice.IntN(8)
+		}
 	case *wire.Replies:
 		if faults.swallows > 0 {
 			return
@@ -195,6 +200,8 @@ func describePeer(m wire.Message) string {
 		return fmt.Sprintf("%T", m)
 	case *wire.Offer:
 		return fmt.Sprintf("%T of parcel %d, from %d of %d, to %x", m, m.Part.Parcel, m.Part.Offset, m.Part.Size, m.To)
+	case *wire.Posts:
+		return fmt.Sprintf("%T of %d, %d fresh, after %d; more: %v, current: %v", m, len(m.Signatures)/64, m.Fresh, m.Read, m.More, m.Current)
 	case *wire.Forwards:
 		return fmt.Sprintf("%T of %d", m, len(m.Parts))
 	}

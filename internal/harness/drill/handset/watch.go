@@ -115,7 +115,7 @@ func SharedChecks() func(hash uint64, check func() (*live.Item, error)) (*live.I
 			return it, nil
 		}
 		it, err := check()
-		if it != nil {
+		if err == nil {
 			checked.Add(hash, it)
 		}
 		return it, err
