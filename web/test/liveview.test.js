@@ -39,7 +39,7 @@ async function treat(phone, wristband) {
   await phone.press("Dose");
   await phone.fill({ Drug: "morphine", [amount]: "5 mg" });
   await phone.press("Record");
-  await phone.page.locator(".heading").or(phone.button("Record anyway")).waitFor();
+  await phone.button("Allergy").or(phone.button("Record anyway")).waitFor();
   if (await phone.button("Record anyway").isVisible()) await phone.press("Record anyway"); // a phone is unheard
   await phone.record("Allergy", { "Allergic to": "cefazolin" });
 }
@@ -98,7 +98,7 @@ test("the second nurse is warned of both drugs", async (t) => {
 
   await t.test("a phone that has gone is named, and the dose is no longer plainly due", async () => {
     await bea.openChart("P-1");
-    await bea.sees(/Doses from these phones may not show: desk since [^,]*$/);
+    await bea.sees(/No word from desk since [^,]*$/);
     await bea.sees("Ask whether the dose");
     await screenshot(bea.page, "live-unheard");
   });

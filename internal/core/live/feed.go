@@ -130,7 +130,10 @@ func (v *View) onWatch(p *peer, w *wire.Watch) error {
 			p.watch = nil
 		}
 		return nil
-	case p.Dialled && (p != v.uplink || !v.hub): // it was sent while this phone was a hub, and exchanged posts with that one
+	case p.Dialled && p != v.uplink:
+		v.endWatch(p)
+		return nil
+	case p.Dialled && !v.hub: // it was sent while this phone was a hub, and exchanged posts with that one
 		return nil
 	case w.Start:
 		v.setHub(true)

@@ -12,7 +12,7 @@ import (
 
 // InTouchFor is how long ago a phone that is in touch may last have been heard. Its word waits for its own next Watch, for
 // one between two hubs, and for the reader's.
-const InTouchFor = 2*renewEvery + renewHubsEvery + 7*time.Second
+const InTouchFor = 2*renewEvery + renewHubsEvery + 3*time.Second
 
 // A hearing says that all that a phone had posted by some moment has come here.
 type hearing struct {

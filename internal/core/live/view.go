@@ -72,11 +72,12 @@ type Route struct {
 // A Situation is how the phone stands with its server and with other phones.
 type Situation struct {
 	Serverless bool
-	Rush       bool          // the phones have just lost their server, and their handshakes and first copies need the air
-	Congested  bool          // the copies that this hub passes on are being held up
-	Standby    bool          // so many phones have dialled this one that it should be ready to take over from their hub
-	Routes     []Route       // to hubs, the best first
-	Lag        time.Duration // how long hubs' answers have lately taken
+	Rush       bool                     // the phones have just lost their server, and their handshakes and first copies need the air
+	Congested  bool                     // the copies that this hub passes on are being held up
+	Standby    bool                     // so many phones have dialled this one that it should be ready to take over from their hub
+	IsMember   func(event.PhoneID) bool // whether a phone has dialled this one
+	Routes     []Route                  // to hubs, the best first
+	Lag        time.Duration            // how long hubs' answers have lately taken
 }
 
 // A View is one boot's part in the live view.
@@ -204,7 +205,7 @@ func (v *View) Step(s Situation) {
 		return
 	}
 	v.keepUntil = v.time.Now + keepFor
-	v.chooseRole(s.Standby)
+	v.chooseRole(s)
 	v.chooseUplink(s)
 	v.postOwnWrites()
 	for _, p := range v.peers {
@@ -218,7 +219,9 @@ func (v *View) Step(s Situation) {
 func (v *View) rest() {
 	v.uplink = nil
 	for _, p := range v.peers {
-		p.watch = nil
+		if p.watch = nil; p.Dialled {
+			p.feed = feed{}
+		}
 	}
 	v.sendBatches()
 	if v.keepUntil != 0 && v.time.Now >= v.keepUntil {
@@ -227,10 +230,10 @@ func (v *View) rest() {
 }
 
 // chooseRole makes the phone a hub while others subscribe here or may, and until it has passed on all that they posted.
-func (v *View) chooseRole(standby bool) {
-	if standby || slices.ContainsFunc(v.peers, func(p *peer) bool { return !p.Dialled && p.feed.started }) {
+func (v *View) chooseRole(s Situation) {
+	if s.Standby || slices.ContainsFunc(v.peers, func(p *peer) bool { return !p.Dialled && p.feed.started }) {
 		v.setHub(true)
-	} else if up := v.uplink; up != nil && up.feed.all && !up.feed.waiting() {
+	} else if up := v.uplink; up != nil && up.feed.all && !up.feed.waiting() && !s.IsMember(up.Phone) { // see joinedTo
 		v.setHub(false)
 	}
 }

@@ -14,10 +14,11 @@ import (
 
 const (
 	// A subscription is renewed this often. With it a phone says that it has nothing more to post, and asks who else has.
-	renewEvery     = 8 * time.Second
+	renewEvery     = 10 * time.Second
 	renewHubsEvery = 2 * time.Second
 	// A hub that leaves a Watch unanswered for this much longer than is usual is left for another, if there is one.
 	answerWithin = 1200 * time.Millisecond
+	forgiveAfter = 30 * time.Second
 )
 
 // A watch is this phone's subscription at a peer.
@@ -42,7 +43,8 @@ type coverage struct {
 
 func (w *watch) answered() bool { return w.read >= w.first }
 
-// chooseUplink stays with a hub for as long as that answers, since each change costs a digest of every topic.
+// chooseUplink stays with a hub for as long as that answers, since each change costs a digest of every topic. But a phone
+// that is a hub itself always goes to the best, or hubs could settle into pairs that never hear of each other.
 func (v *View) chooseUplink(s Situation) {
 	old := v.uplink
 	if old == nil && s.Rush && !v.hub && uint32(v.asked) <= v.watches {
@@ -54,13 +56,17 @@ func (v *View) chooseUplink(s Situation) {
 		if late && !w.overdue {
 			old.failedAt = v.time.Running
 		}
-		if w.overdue = late; !late && !v.joinedTo(old.Phone) {
+		if w.overdue = late; !late && !v.hub {
 			return
 		}
 	}
 	var best *peer
 	for _, r := range s.Routes {
-		if p := v.peer(r); best == nil || p.failedAt < best.failedAt {
+		p := v.peer(r)
+		if v.time.Running-p.failedAt > forgiveAfter {
+			p.failedAt = 0
+		}
+		if best == nil || p.failedAt < best.failedAt {
 			best = p
 		}
 	}
@@ -72,12 +78,17 @@ func (v *View) chooseUplink(s Situation) {
 		return
 	}
 	if old != nil {
-		old.feed, old.watch = feed{}, nil
-		v.cfg.Send(old.Link, &wire.Watch{Clock: v.clock.Milliseconds()})
+		v.endWatch(old)
 	}
 	if v.uplink = best; best != nil {
 		v.startWatch(best)
 	}
+}
+
+// endWatch tells a hub that the phone has left it.
+func (v *View) endWatch(p *peer) {
+	p.feed, p.watch = feed{}, nil
+	v.cfg.Send(p.Link, &wire.Watch{Clock: v.clock.Milliseconds()})
 }
 
 // joinedTo reports whether another hub exchanges posts with this one over a link of its own. Where two hubs have each
@@ -111,14 +122,19 @@ func (v *View) startWatch(p *peer) {
 
 // renewWatch tells a peer of any change in the subscription, and now and then that it still stands.
 func (v *View) renewWatch(p *peer) {
+	if v.lapsed(p) {
+		p.watch = nil
+		return
+	}
 	w := p.watch
 	if w == nil {
-		if p.feed.all && !v.lapsed(p) {
+		if p.feed.all {
 			v.startWatch(p) // two hubs exchange posts over one link
 		}
 		return
 	}
-	message := &wire.Watch{Ask: v.time.Now >= w.renewAt}
+	sharesTurn := !v.hub && len(p.feed.fresh) > 0 // with a post that is about to go
+	message := &wire.Watch{Ask: v.time.Now >= w.renewAt || sharesTurn && v.time.Now >= w.renewAt-renewEvery/4}
 	if !v.hub && w.version != v.screens.version {
 		v.describeChanges(w, message)
 	}

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/live"
@@ -39,10 +40,12 @@ func (l *link) viewRoute() live.Route {
 func (m *Mesh) stepView() {
 	s := live.Situation{
 		Serverless: m.serverless(), Lag: m.author.lag, Congested: m.now < m.hub.congestedUntil,
-		Standby: len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself
-		Rush:    m.now-m.servedAt < m.perPhone(viewWaitPerPhone)+m.spread(m.perPhone(viewWaitPerPhone)),
+		IsMember: func(phone event.PhoneID) bool { return m.hub.memberOf(phone) != nil },
+		Standby:  len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself
+		Rush:     m.now-m.servedAt < m.perPhone(viewWaitPerPhone)+m.spread(m.perPhone(viewWaitPerPhone)),
 	}
-	for _, l := range m.routes() {
+	byRank := func(a, b *link) int { return a.route.hub.Compare(b.route.hub) }
+	for _, l := range slices.SortedStableFunc(slices.Values(m.routes()), byRank) {
 		if l.twin == nil {
 			s.Routes = append(s.Routes, l.viewRoute())
 		}

@@ -96,6 +96,9 @@ func (d *drill) measureOutage(report *Report, outage *window) {
 	waits := d.site.Book.CopiedWaits(outage.from, outage.to, d.stage.Clock.T())
 	report.CopiedP99Ms = new(waits.P99Ms())
 	report.CopiedSamples = len(waits)
+	waits = d.site.Book.SeenWaits(outage.from, outage.to, d.stage.Clock.T(), d.stage.Viewers())
+	report.SeenP99Ms = new(waits.P99Ms())
+	report.SeenSamples = len(waits)
 	report.OutageAirShare = new(math.Round(outage.airShare*1000) / 1000)
 }
 

@@ -19,7 +19,7 @@ func TestPhonesLostInAnOutageTakeOnlyTheirLastMomentsWithThem(t *testing.T) {
 	if r.LostForGood > 20 || r.Unheard != 2 || r.Recovered != r.Written-r.LostForGood {
 		t.Errorf("want nearly every write, and the two authors unheard:\n%v", r)
 	}
-	if r.CopiedSamples < 20 || *r.CopiedP99Ms == 0 || *r.OutageAirShare == 0 {
+	if r.CopiedSamples < 20 || *r.CopiedP99Ms == 0 || *r.OutageAirShare == 0 || r.SeenSamples == 0 || *r.SeenP99Ms == 0 {
 		t.Errorf("the outage was not measured:\n%v", r)
 	}
 }

@@ -39,6 +39,8 @@ type Report struct {
 	// Copying between phones, in the stretch of the outage that was played in real time. They are nil if there was none.
 	CopiedP99Ms    *float64 `json:"copied_p99_ms"`
 	CopiedSamples  int      `json:"copied_samples"`
+	SeenP99Ms      *float64 `json:"seen_p99_ms"`
+	SeenSamples    int      `json:"seen_samples"`
 	OutageAirShare *float64 `json:"outage_air_share"`
 
 	UnwrittenLines int      `json:"unwritten_lines"`
@@ -63,6 +65,7 @@ func (r *Report) String() string {
 	line("routine traffic", "%.1f MB, and %.0f%% of the airtime just before the first fault", megabytes(r.RoutineAirBytes), 100*r.RoutineAirShare)
 	if r.CopiedP99Ms != nil {
 		line("with no server", "copied in %.0f ms at p99, of %d writes, on %.0f%% of the airtime", *r.CopiedP99Ms, r.CopiedSamples, 100**r.OutageAirShare)
+		line("", "seen by the whole ward in %.0f ms at p99, of %d records", *r.SeenP99Ms, r.SeenSamples)
 	}
 	line("fullest phone", "%.1f MB", r.PhonePeakMB)
 	if r.PhonesNeeded > 0 {

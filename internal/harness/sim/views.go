@@ -138,7 +138,7 @@ func hearEachOther(phones []*device) error {
 		view := reader.app.engine.Mesh().View()
 		for _, author := range phones {
 			if heard, ok := view.Heard(author.id); !ok || heard.Ago > live.InTouchFor || !view.InTouch() {
-				return fmt.Errorf("%w: %s reaches a hub, and does not hear %s", check.ErrWaited, reader.name, author.name)
+				return fmt.Errorf("%w: %s reaches a hub, and does not hear %s: %+v", check.ErrWaited, reader.name, author.name, heard)
 			}
 		}
 	}

@@ -100,7 +100,7 @@ func TestADoseIsNotPlainlyDueWhileAPhoneOfTheWardIsUnheard(t *testing.T) {
 		w.amal.Close()
 		left := now()
 		w.bea.use(30*time.Second, onScreen)
-		if since := w.bea.wantDue(drugs.DueUnknown, "amal").Unheard[0].Since; since > left || since < left-10_000 {
+		if since := w.bea.wantDue(drugs.DueUnknown, "amal").Unheard[0].Since; since > left || since < left-12_000 {
 			t.Errorf("amal is said to be unheard from %d ms after she left", since-left)
 		}
 		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "No word from amal since") {

@@ -57,13 +57,15 @@ export function drugSection(chart) {
 }
 
 /**
- * Lists the phones that may have given one of the chart's drugs unseen.
+ * Lists the phones that may have given a dose unseen, if they are more than the chart's own notice names.
  * @param {Chart} chart
  */
-function unheardPhones({ orders, unheard = [] }) {
-  if (orders.length === 0 || unheard.length === 0) return [];
+function unheardPhones({ unheard = [] }) {
+  const namedInNotice = 3;
+  if (unheard.length <= namedInNotice) return [];
   const each = unheard.map(({ name, since }) => (since ? `${name} since ${when(since)}` : name));
-  return [h("p", { class: "lacks caution" }, `Doses from these phones may not show: ${each.join(", ")}.`)];
+  const summary = h("summary", {}, `Doses from ${unheard.length} phones may not show`);
+  return [h("details", { class: "lacks caution" }, summary, each.join(", "))];
 }
 
 /**

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
@@ -108,6 +109,7 @@ func (h *Handset) Boot(invitation *wire.Invitation) error {
 		return errors.Join(err, st.Close())
 	}
 	engine.TakeShortcuts(h.cfg.Shortcuts)
+	engine.Mesh().View().Shortcuts = h.cfg.Peers.Shortcuts
 	h.store = st
 	h.engine = engine
 	return h.serve()
@@ -116,8 +118,11 @@ func (h *Handset) Boot(invitation *wire.Invitation) error {
 func (h *Handset) serve() error {
 	h.host = phonehost.Start(h.engine, phonehost.Config{
 		Store: h.store, Dial: h.cfg.Dial, Discover: h.cfg.Discover, Clock: h.now, Asleep: !h.awake, Report: h.report,
-		DialPeer: h.cfg.Peers.Dial, FindPeers: h.cfg.Peers.Find,
+		DialPeer: h.cfg.Peers.Dial, FindPeers: h.cfg.Peers.Find, Topics: topics.Of,
 	})
+	if board := h.cfg.Peers.Board; board != nil {
+		board.attach(h.host)
+	}
 	return h.listen()
 }
 
@@ -137,6 +142,9 @@ func (h *Handset) now() clock.Now {
 
 func (h *Handset) report(out phone.Output) {
 	h.cfg.Book.Told(h.cfg.Clock.T(), out.Notices)
+	if out.Peers.Posts {
+		h.cfg.Peers.Board.take()
+	}
 	h.notice.Raise()
 }
 

@@ -28,6 +28,7 @@ type Board struct {
 	mu       sync.Mutex
 	host     *phonehost.Host
 	patients Patients
+	open     event.Entity // the chart that is open, until that patient leaves
 }
 
 // Patients is some patients, with the topics of their care.
@@ -92,9 +93,10 @@ func (b *Board) subscribe() {
 	}
 	sub.Topics = append(sub.Topics, topics.Blood, topics.Patients)
 	b.host.Do(func(p *phone.Phone, _ clock.Now) {
-		if len(patients) > 0 {
-			sub.Urgent = []post.Topic{topics.Observations(patients[int(p.Mesh().Self().Phone>>1)%len(patients)])}
+		if b.patients[b.open] == nil && len(patients) > 0 {
+			b.open = patients[int(p.Mesh().Self().Phone>>1)%len(patients)]
 		}
+		sub.Urgent = []post.Topic{topics.Observations(b.open)}
 		for _, member := range p.Roster().Members() {
 			if member.Ward == b.Ward {
 				sub.Phones = append(sub.Phones, member.Phone)
