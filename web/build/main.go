@@ -23,6 +23,10 @@ const (
 	limit    = 2_900_000              // the whole app must stay under 3 MB on the air
 )
 
+// notInlined is packages that mostly decide things, and spend little of a phone's time. They are smaller without inlining.
+// Folding, coding and signing are not among them.
+var notInlined = []string{"lifeboat/internal/core/...", "lifeboat/internal/host/...", "lifeboat/internal/service/...", "log/..."}
+
 func main() {
 	log.SetFlags(0)
 	if err := build(); err != nil {
@@ -78,7 +82,11 @@ func compile() ([]byte, error) {
 		return nil, fmt.Errorf("trimming the QR decoder: %w", err)
 	}
 	module := filepath.Join(scratch, "lifeboat.wasm")
-	cmd := exec.Command("go", "build", "-overlay", lean, "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", module, "lifeboat/cmd/lifeboat-wasm")
+	arguments := []string{"build", "-overlay", lean, "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", module}
+	for _, packages := range notInlined {
+		arguments = append(arguments, "-gcflags="+packages+"=-l")
+	}
+	cmd := exec.Command("go", append(arguments, "lifeboat/cmd/lifeboat-wasm")...)
 	cmd.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
 	cmd.Stderr = os.Stderr
 	if err := cmd.Run(); err != nil {
