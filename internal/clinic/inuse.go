@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,16 +54,20 @@ func (Care) Attachment(kind string) bool {
 }
 
 type judge struct {
-	index     Index
 	zoneNamed func(string) *time.Location
 }
 
-func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }
-
 // Use takes a patient in care to be in use, and a unit that is in stock or has an open alert. So is every chart that
 // must be read with theirs. The alerts of a patient who has left do not count, or the list would grow for ever.
-func (j *judge) Use(entity event.Entity, history census.History) (census.Use, error) {
-	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: stays.Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
+func (j *judge) Use(entity event.Entity, history census.History) (_ census.Use, err error) {
+	var errKin error
+	defer func() { err = cmp.Or(err, errKin) }()
+	kin := func(of event.Entity) []event.Entity {
+		found, err := history.Kin(of)
+		errKin = cmp.Or(errKin, err)
+		return found
+	}
+	site := Site{Kin: kin, Ward: history.Ward, Staffed: stays.Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
 	if j.zoneNamed != nil {
 		site.Zone = j.zoneNamed(history.Zone)
 	}

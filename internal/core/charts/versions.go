@@ -20,15 +20,6 @@ func SharedVersionOf(l *ledger.Ledger, reloads int, holdingBack bool) SharedVers
 	return SharedVersion(version)
 }
 
-// Entities is every entity with a chart, and a version that changes when the chart's entries or their order do.
-func Entities(l *ledger.Ledger, shared SharedVersion) map[event.Entity]uint64 {
-	versions := l.Entities()
-	for entity := range versions {
-		versions[entity] += uint64(shared)
-	}
-	return versions
-}
-
 // Versions says where every chart has got to.
 type Versions struct {
 	charts ledger.Versions

@@ -82,7 +82,7 @@ func (p *Publisher) Publish(charts func() census.History, send func(*clients.Ses
 }
 
 func (p *Publisher) make(plan directory.Plan, snapshot bool, charts census.History) func() Pressed {
-	from := directory.Source{History: charts, Named: p.history.Ledger.Named(), ChartsIn: p.history.Ledger.View().ChartsIn, Care: p.care}
+	from := directory.Source{History: charts, ChartsIn: p.history.Ledger.View().ChartsIn, Care: p.care}
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, p.stampedBy(span))
 	}

@@ -48,10 +48,10 @@ type History struct {
 }
 
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
-func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache) *History {
+func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache, options ledger.Options) *History {
 	h := &History{Roster: members, Runs: runs, Void: members.Void(), hearsay: map[trust.Key]event.Spans{}}
 	runs.Withhold(h.Excludes)
-	h.Ledger = ledger.Open(runs, fileCache)
+	h.Ledger = ledger.Open(runs, fileCache, options)
 	h.Extend(runs.Holdings().Index)
 	h.NoteRoster()
 	return h

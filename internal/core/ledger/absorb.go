@@ -105,6 +105,11 @@ func (l *Ledger) Jobs(limit int) (jobs []Job) {
 		l.queue = slices.Delete(l.queue, next, next+1)
 		jobs = append(jobs, l.job(page))
 	}
+	if l.running < limit {
+		if job := l.digestJob(); job != nil {
+			jobs = append(jobs, job)
+		}
+	}
 	return jobs
 }
 

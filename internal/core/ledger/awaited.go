@@ -55,7 +55,7 @@ func (l *Ledger) Awaited() Awaited {
 func (l *Ledger) dropArrived() {
 	left := map[event.ID]event.Span{} // a map never shrinks
 	for id, page := range l.awaited.namedIn {
-		if _, stamped := l.stamps.First(id); !stamped {
+		if !l.stamps.Has(id) {
 			left[id] = page
 		}
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) dropArrived() {
 }
 
 func (l *Ledger) await(id event.ID, namedIn event.Span) {
-	if _, stamped := l.stamps.First(id); stamped {
+	if l.stamps.Has(id) {
 		return
 	}
 	if l.awaited.namedIn == nil {
@@ -84,16 +84,10 @@ func (l *Ledger) followEdges(e *event.Entry) {
 }
 
 // followPagesEdges takes a page whose stamps have just been indexed.
-func (l *Ledger) followPagesEdges(d *draft) {
+func (l *Ledger) followPagesEdges(page event.Span, notes *pageNotes) {
 	const worthChecking = 1 << 14
-	for _, boot := range d.notes.Named {
-		id := event.ID{Phone: boot.Phone, Boot: boot.Boot}
-		for rest := boot.Steps; len(rest) > 0; {
-			step, n := binary.Uvarint(rest)
-			rest = rest[n:]
-			id.Counter += uint32(step)
-			l.await(id, d.decodedPage.page)
-		}
+	for id := range notes.named {
+		l.await(id, page)
 	}
 	a := &l.awaited
 	a.stale = a.stale || len(a.namedIn) > 0
@@ -108,6 +102,20 @@ type namedCounters struct {
 	Phone event.PhoneID
 	Boot  uint64
 	Steps []byte // from each counter to the next, as uvarints
+}
+
+// named yields the events that a page's edges name.
+func (n *pageNotes) named(yield func(event.ID) bool) {
+	for _, boot := range n.Named {
+		id := event.ID{Phone: boot.Phone, Boot: boot.Boot}
+		for rest := boot.Steps; len(rest) > 0; {
+			step, size := binary.Uvarint(rest)
+			rest = rest[size:]
+			if id.Counter += uint32(step); !yield(id) {
+				return
+			}
+		}
+	}
 }
 
 // packNamed sorts the ids.

@@ -123,7 +123,7 @@ func newHost(b *testing.B) *host {
 
 func (h *host) open() {
 	h.runStore = runstore.Open(h.store)
-	h.Ledger = ledger.Open(h.runStore, h.fileCache)
+	h.Ledger = ledger.Open(h.runStore, h.fileCache, ledger.Options{})
 }
 
 func (h *host) alone(f func()) {

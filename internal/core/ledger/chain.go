@@ -19,7 +19,6 @@ const fewEntries = 16
 type chain struct {
 	view         *View
 	entity       event.Entity
-	number       chartNumber
 	decodedPages []*decodedPage // those that can have any
 	newest       []*event.Entry // those that follow the decoded pages' own
 }
@@ -29,9 +28,8 @@ type chain struct {
 func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from, decodedPage int) []event.Entry) ([]event.Entry, error) {
 	for i, s := range c.decodedPages {
 		from := len(entries)
-		entries = slices.Grow(entries, s.lengthOf(c.number))
 		var err error
-		entries, err = c.view.files.chart(entries, s, c.entity, c.number)
+		entries, err = c.view.files.chart(entries, s, c.entity)
 		if err != nil {
 			return nil, err
 		}
@@ -177,7 +175,8 @@ func (c chain) length() int {
 	filed := 0
 	unfiled := 0
 	for _, s := range c.decodedPages {
-		filed += s.lengthOf(c.number)
+		length, _ := c.view.files.measure(s, c.entity)
+		filed += length
 		unfiled += len(s.entries)
 	}
 	return filed + min(unfiled, filed/4) + len(c.newest)
@@ -186,9 +185,8 @@ func (c chain) length() int {
 // weight is about the memory that the entries in the file cache would take.
 func (c chain) weight() (weight int64) {
 	for _, s := range c.decodedPages {
-		if length := s.lengthOf(c.number); length > 0 {
-			weight += s.bytesOf(c.number) + int64(length)*event.EntryWeight
-		}
+		length, bytes := c.view.files.measure(s, c.entity)
+		weight += bytes + int64(length)*event.EntryWeight
 	}
 	return weight
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -33,10 +32,9 @@ type Chart struct {
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
 // The extent is every position that is known to have been stamped. With no thinner, it gives every entry.
 func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin event.Thinner) func() (Chart, error) {
-	number := l.numberOf(entity)
-	v := l.viewOf(l.files.charts.within(l.inOrder(), number))
+	v := l.viewOf(l.files.pagesOf(l.sorted, entity))
 	return func() (Chart, error) {
-		r := chartReader{chain: chain{view: v, entity: entity, number: number, decodedPages: v.decodedPages}, unnamed: extent.Minus(v.known)}
+		r := chartReader{chain: chain{view: v, entity: entity, decodedPages: v.decodedPages}, unnamed: extent.Minus(v.known)}
 		hasher := v.files.hashed.resume(r.chain)
 		chart, err := r.read(thin, func(entries []event.Entry, decodedPage int) { hasher.add(decodedPage, entries) })
 		if err == nil {
@@ -114,12 +112,4 @@ func (r *chartReader) noteExceptions(entries []event.Entry) {
 			r.chart.Holes = r.chart.Holes.Extend(e.Position.Span())
 		}
 	}
-}
-
-// numberOf gives an entity that has no chart a number that no decoded page has.
-func (l *Ledger) numberOf(entity event.Entity) chartNumber {
-	if number, ok := l.files.charts.find(entity); ok && int(number) < len(l.versions) {
-		return number
-	}
-	return math.MaxUint32
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -27,11 +26,7 @@ func (v *View) chains() func(event.Entity) chain {
 		return byEntity
 	})
 	return func(entity event.Entity) chain {
-		number, known := v.files.charts.find(entity)
-		if !known {
-			number = math.MaxUint32
-		}
-		return chain{view: v, entity: entity, number: number, decodedPages: v.files.charts.within(filed, number), newest: newest()[entity]}
+		return chain{view: v, entity: entity, decodedPages: v.files.pagesOf(filed, entity), newest: newest()[entity]}
 	}
 }
 
@@ -81,6 +76,3 @@ func (v *View) HeldCharts() event.ChartReader {
 		})
 	}
 }
-
-// Named is every entity that the ledger has met, even since the view was taken. It must not be changed.
-func (v *View) Named() []event.Entity { return v.files.charts.all() }

@@ -17,7 +17,11 @@ var ErrStale = errors.New("the history changed while it was being read")
 type files struct {
 	fileCache store.FileCache
 	runStore  *runstore.Store
-	charts    numbers
+	options   Options
+	postings  postings
+	contents  *cache[*contents]
+	authors   *cache[map[event.ID]author]
+	named     named
 	hashed    hashed
 
 	mutex   sync.Mutex
@@ -33,7 +37,7 @@ func (f *files) writeBase(w *workspace, m *merger, items []runstore.Item, slice 
 	w.SliceSeal = slice.seal
 	w.Lacking = slice.lacking
 	err := f.fileCache.Put(name, w.write)
-	d := w.baseDraft(name, m.page, items, &f.charts)
+	d := w.baseDraft(name, m.page, items, f.postingsOf(m.page, w.entities))
 	d.decodedPage.slice = slice
 	if err != nil {
 		d.decodedPage.base = nil
@@ -44,30 +48,49 @@ func (f *files) writeBase(w *workspace, m *merger, items []runstore.Item, slice 
 	return d
 }
 
+func (f *files) reader(name string) func(offset, n int) ([]byte, error) {
+	return func(offset, n int) ([]byte, error) { return f.fileCache.Read(name, offset, n) }
+}
+
 // reopen reads the summaries of the decoded page that was made from exactly these items.
 func (f *files) reopen(page event.Span, items []runstore.Item, sizes map[string]int) (*draft, error) {
-	read := func(name string) (*summary, error) {
-		return readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.fileCache.Read(name, offset, n) })
-	}
+	read := func(name string) (*summary, error) { return readSummary(sizes[name], f.reader(name)) }
 	name := baseName(page, items)
 	supplement, errSupplement := read(supplementName(page, items))
 	if errSupplement == nil {
 		name = supplement.Base
 	}
 	s, err := read(name)
-	// A decoded page that knows more than its items can prove was made before one of them was lost.
-	if err != nil || s.bloated() || errSupplement == nil && supplement.bloated() || len(s.Known.Minus(runstore.Sum(items).Index)) > 0 {
+	if err != nil || !s.provedBy(items) || errSupplement == nil && supplement.BaseFingerprint != s.Fingerprint {
 		return nil, store.ErrDamaged
 	}
-	if errSupplement != nil {
-		return s.baseDraft(name, page, items, &f.charts), nil
+	c, err := s.Contents.read(f.reader(name))
+	if err != nil {
+		return nil, err
 	}
-	if supplement.BaseFingerprint != s.Fingerprint || len(supplement.Ends) != len(s.Ends) {
-		return nil, store.ErrDamaged
+	d := s.baseDraft(name, page, items, f.postingsOf(page, c.entities()))
+	if errSupplement == nil {
+		d.decodedPage = supplement.supplementDraft(d.decodedPage.base, page, items).decodedPage
 	}
-	d := supplement.supplementDraft(s.baseDraft(name, page, items, &f.charts).decodedPage.base, page, items)
-	d.authors = s.Authors
 	return d, nil
+}
+
+// summaryOf reads a base's summary again. It fails if the file has been replaced.
+func (f *files) summaryOf(b *base) (*summary, error) {
+	s, err := readSummary(b.size, f.reader(b.name))
+	if err != nil || s.Fingerprint != b.fingerprint {
+		return nil, store.ErrDamaged
+	}
+	return s, nil
+}
+
+// baseContents fails for a page that is in memory, or whose file cannot be read. The caller should then go by its entries.
+func (f *files) baseContents(s *decodedPage) (*contents, bool) {
+	if s.base == nil {
+		return nil, false
+	}
+	c, err := f.contentsOf(s, &s.base.file)
+	return c, err == nil
 }
 
 // entries is every known entry of a decoded page, in order. The caller must not change them.
@@ -105,15 +128,19 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 	hull := s.known.Hull()
 	page.entries = slices.Grow(page.entries[:0], hull.Len())[:hull.Len()]
 	page.inBase = slices.Grow(page.inBase[:0], hull.Len())[:hull.Len()]
-	page.base, err = s.base.readAll(f.fileCache, page.base)
+	c, err := f.contentsOf(s, &s.base.file)
+	if err != nil {
+		return err
+	}
+	page.base, err = c.readAll(f.fileCache, page.base)
 	if err != nil {
 		return err
 	}
 	var r rowReader
-	named := f.charts.all()
-	for _, g := range s.base.groups {
-		from, to := s.base.bounds(g.place)
-		for r.start(page.base[from:to], named[g.chart:g.chart+1:g.chart+1]); r.more(); {
+	named := c.entities()
+	for place := range named {
+		from, to := c.bounds(uint32(place))
+		for r.start(page.base[from:to], named[place:place+1:place+1]); r.more(); {
 			flags, seq := r.head()
 			if seq < hull.From || seq > hull.To {
 				return store.ErrDamaged
@@ -123,23 +150,27 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 				continue
 			}
 			e := &page.entries[seq-hull.From]
-			r.entry(e, flags, s.base)
+			r.entry(e, flags, c)
 			page.inBase[seq-hull.From] = e.Body != nil
 		}
 	}
 	if s.supplement == nil || r.bad {
 		return r.err()
 	}
-	return f.loadSupplement(s.supplement, hull, page)
+	return f.loadSupplement(s, hull, page)
 }
 
-func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) (err error) {
+func (f *files) loadSupplement(s *decodedPage, hull event.Span, page *loaded) error {
+	supplement, err := f.contentsOf(s, s.supplement)
+	if err != nil {
+		return err
+	}
 	page.extra, err = supplement.readAll(f.fileCache, page.extra)
 	if err != nil {
 		return err
 	}
 	var r rowReader
-	for place := range supplement.ends {
+	for place := range supplement.Ends {
 		from, to := supplement.bounds(uint32(place))
 		for r.start(page.extra[from:to], nil); r.more(); {
 			seq, body := r.body()
@@ -153,65 +184,80 @@ func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) 
 }
 
 // chart appends one entity's entries of a decoded page.
-func (f *files) chart(to []event.Entry, s *decodedPage, entity event.Entity, number chartNumber) ([]event.Entry, error) {
+func (f *files) chart(to []event.Entry, s *decodedPage, entity event.Entity) ([]event.Entry, error) {
 	if s.base != nil {
-		g, ok := s.groupOf(number)
-		if !ok {
-			return to, nil
-		}
-		if longer, err := f.readChart(to, s, entity, g.place); err == nil {
+		if longer, err := f.readChart(to, s, entity); err == nil {
 			return longer, nil
 		}
 		if latest := f.successor(s); latest != nil {
-			entries, err := f.chart(nil, latest, entity, number)
+			entries, err := f.chart(nil, latest, entity)
 			return s.appendAsItWas(to, entries), err
 		}
 	}
 	entries, err := f.entries(s)
+	hash := hashOf(entity)
 	for i := range entries {
-		elsewhere := i < len(s.stampedOn) && s.stampedOn[i] != number && s.stampedOn[i] != severalCharts
-		if !elsewhere && slices.Contains(entries[i].Entities, entity) {
+		if s.mayName(i, hash) && slices.Contains(entries[i].Entities, entity) {
 			to = append(to, entries[i])
 		}
 	}
 	return to, err
 }
 
-func (f *files) readChart(to []event.Entry, s *decodedPage, entity event.Entity, place uint32) ([]event.Entry, error) {
-	rows, err := s.base.readGroup(f.fileCache, place)
+func (f *files) readChart(to []event.Entry, s *decodedPage, entity event.Entity) ([]event.Entry, error) {
+	c, err := f.contentsOf(s, &s.base.file)
 	if err != nil {
 		return nil, err
 	}
-	next := len(to)
+	place, found := c.placeOf(entity)
+	if !found {
+		return to, nil
+	}
+	rows, err := c.readGroup(f.fileCache, place)
+	if err != nil {
+		return nil, err
+	}
+	start := len(to)
+	to = slices.Grow(to, int(c.Lengths[place]))
 	var r rowReader
 	shared := pointers{}
 	for r.start(rows, []event.Entity{entity}); r.more(); {
 		to = append(to, event.Entry{})
-		if place, elsewhere := r.next(&to[len(to)-1], s.base); elsewhere {
+		if place, elsewhere := r.next(&to[len(to)-1], c); elsewhere {
 			shared[place] = append(shared[place], len(to)-1)
 		}
 	}
-	if err := shared.follow(f.fileCache, s.base, to); err != nil {
+	if err := shared.follow(f.fileCache, c, to); err != nil {
 		return nil, err
 	}
-	if s.supplement == nil {
+	if s.supplement == nil || r.bad {
 		return to, r.err()
 	}
-	rows, err = s.supplement.readGroup(f.fileCache, place)
+	return to, f.readBodies(to[start:], s, place)
+}
+
+// readBodies gives the entries of one group the bodies that are in the supplement.
+func (f *files) readBodies(entries []event.Entry, s *decodedPage, place uint32) error {
+	c, err := f.contentsOf(s, s.supplement)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	rows, err := c.readGroup(f.fileCache, place)
+	if err != nil {
+		return err
+	}
+	var r rowReader
 	for r.start(rows, nil); r.more(); {
 		seq, body := r.body()
-		for next < len(to) && to[next].Position.Seq != seq {
-			next++
+		for len(entries) > 0 && entries[0].Position.Seq != seq {
+			entries = entries[1:]
 		}
-		if next == len(to) {
-			return nil, store.ErrDamaged
+		if len(entries) == 0 {
+			return store.ErrDamaged
 		}
-		to[next].Body = body
+		entries[0].Body = body
 	}
-	return to, r.err()
+	return r.err()
 }
 
 // recompute answers from the runs when a decoded page's file fails, and has the file written again.

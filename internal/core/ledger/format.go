@@ -11,44 +11,43 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// A decoded page's file is blocks, a summary, the summary's checksum, and its length. A block is some whole groups, and
-// a group is one entity's rows (rows.go). Blocks and the summary are compressed with S2, which takes about as long as
-// writing the bytes that it saves would.
+// A decoded page's file is blocks, a table of contents (contents.go), a summary, the summary's checksum, and its length.
+// A block is some whole groups, and a group is one entity's rows (rows.go). Blocks and the summary are compressed with S2,
+// which takes about as long as writing the bytes that it saves would.
 const (
-	fileSuffix = ".sheet2"
+	fileSuffix = ".sheet3"
 	// Only a block of one group is larger than this. Reading a chart inflates one for each of its pages.
 	blockSize   = 8 << 10
 	trailerSize = 8
-	// A file that inflates to more than this has heavy entries repeated, as 0.5.0 wrote them. It is made again.
-	mostInflated = 128 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A summary ends a file. It is all that a restart reads.
+// A summary ends a file.
 type summary struct {
-	_ struct{} `cbor:",toarray"`
-	// These describe the decoded page: in a supplement, with its base.
-	Known, Essential, Held event.Spans
-	Fingerprint            event.Hash
-	SliceSeal              uint64
-	Lacking                []byte
-
-	Ends   []uint32 // of each group, among the inflated blocks laid end to end
-	Blocks []block
+	_         struct{} `cbor:",toarray"`
+	pageState          // in a supplement, with its base
+	Contents  section
+	Inflated  uint32 // the bytes of the rows
 
 	// Only a base has these.
-	Source   uint64 // the seal of the run that all its entries came from, if they came from one
-	Entities []event.Entity
-	Lengths  []uint32 // of each group, in entries; then, if any row is shared, the bytes that each group points to
-	Kinds    []string
-	Authors  []author
+	Source  uint64 // the seal of the run that all its entries came from, if they came from one
+	Authors []author
+	Notes   pageNotes
 
 	// Only a supplement has these: the name and the fingerprint of its base.
 	Base            string
 	BaseFingerprint event.Hash
 
-	notes pageNotes // a second CBOR item, if a base has any
+	fileSize int
+}
+
+// A pageState is how much a decoded page has.
+type pageState struct {
+	Known, Essential, Held event.Spans
+	Fingerprint            event.Hash
+	SliceSeal              uint64
+	Lacking                []byte
 }
 
 // A block starts where the one before it ends. Its checksum is kept apart from it, so that a reader notices if the
@@ -71,76 +70,56 @@ func inflate(buffer, data []byte, sum uint32) ([]byte, error) {
 	return inflated, nil
 }
 
-func (s *summary) encode() []byte {
-	data := pack.Encode(s)
-	if !s.notes.isEmpty() {
-		data = append(data, pack.Encode(s.notes)...)
-	}
-	data = s2.Encode(nil, data)
+// encodeEnding gives the bytes that end a file with a value.
+func encodeEnding(value any) []byte {
+	data := s2.Encode(nil, pack.Encode(value))
 	length := len(data)
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	return binary.BigEndian.AppendUint32(data, uint32(length))
 }
 
-// readSummary reads the end of a file of the given size.
-func readSummary(size int, read func(offset, n int) ([]byte, error)) (*summary, error) {
+// readEnding reads the value that ends a file of the given size, and says where that starts.
+func readEnding(size int, read func(offset, n int) ([]byte, error), value any) (start int, _ error) {
 	end := size - trailerSize
 	if end < 0 {
-		return nil, store.ErrDamaged
+		return 0, store.ErrDamaged
 	}
 	trailer, err := read(end, trailerSize)
 	if err != nil || int64(binary.BigEndian.Uint32(trailer[4:])) > int64(end) {
-		return nil, store.ErrDamaged
+		return 0, store.ErrDamaged
 	}
-	start := end - int(binary.BigEndian.Uint32(trailer[4:]))
+	start = end - int(binary.BigEndian.Uint32(trailer[4:]))
 	data, err := read(start, end-start)
 	if err == nil {
 		data, err = inflate(nil, data, binary.BigEndian.Uint32(trailer))
 	}
-	var s summary
-	if err == nil {
-		data, err = pack.DecodeFirstStored(data, &s)
+	if err != nil || pack.DecodeStored(data, value) != nil {
+		return 0, store.ErrDamaged
 	}
-	if err == nil && len(data) > 0 {
-		err = pack.DecodeStored(data, &s.notes)
-	}
-	if err != nil || !s.describes(start) {
+	return start, nil
+}
+
+func readSummary(size int, read func(offset, n int) ([]byte, error)) (*summary, error) {
+	s := &summary{fileSize: size}
+	if start, err := readEnding(size, read, s); err != nil || int(s.Contents.Start+s.Contents.Length) != start {
 		return nil, store.ErrDamaged
 	}
-	return &s, nil
+	return s, nil
 }
-
-// describes reports whether the blocks lie in order in so many bytes, and the groups in order in the blocks.
-func (s *summary) describes(blockBytes int) bool {
-	var last block
-	for _, b := range s.Blocks {
-		if b.End < last.End || b.InflatedEnd < last.InflatedEnd {
-			return false
-		}
-		last = b
-	}
-	var offset uint32
-	for _, end := range s.Ends {
-		if end < offset {
-			return false
-		}
-		offset = end
-	}
-	groups := len(s.Ends)
-	named := s.Base != "" || len(s.Entities) == groups && (len(s.Lengths) == groups || len(s.Lengths) == 2*groups)
-	return named && int(last.End) == blockBytes && offset == last.InflatedEnd
-}
-
-func (s *summary) bloated() bool { return len(s.Ends) > 0 && s.Ends[len(s.Ends)-1] > mostInflated }
 
 // CheckDecodedPage checks every byte of one file from a ledger's file cache.
 func CheckDecodedPage(data []byte) error {
-	s, err := readSummary(len(data), func(offset, n int) ([]byte, error) { return data[offset:][:n], nil })
+	read := func(offset, n int) ([]byte, error) { return data[offset:][:n], nil }
+	s, err := readSummary(len(data), read)
+	if err != nil {
+		return err
+	}
+	c, err := s.Contents.read(read)
 	if err != nil {
 		return err
 	}
 	var start uint32
-	for _, b := range s.Blocks {
+	for _, b := range c.Blocks {
 		if crc32.Checksum(data[start:b.End], castagnoli) != b.Sum {
 			return store.ErrDamaged
 		}

@@ -114,7 +114,7 @@ func TestLaterBodiesAreFiledApartAndOutliveDamageToEitherFile(t *testing.T) {
 		f.Tick(2 * time.Hour)
 		f.work()
 		f.Tick(3 * time.Hour)
-		f.Ledger = ledger.Open(f.runStore, f.fileCache)
+		f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{})
 		if f.check(all); f.work() > 0 {
 			t.Errorf("without %s, the decoded page was not made again", names[victim])
 		}

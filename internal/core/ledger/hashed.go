@@ -14,7 +14,7 @@ const longChart = 8192
 // reading one. Its methods are safe on any goroutine.
 type hashed struct {
 	mutex   sync.Mutex
-	byChart map[chartNumber]hashedPrefix
+	byChart map[event.Entity]hashedPrefix
 }
 
 // A hashedPrefix is a chart's fingerprint after the first decoded pages of the history, which their own fingerprints name.
@@ -27,13 +27,13 @@ type hashedPrefix struct {
 type hasher struct {
 	event.Fingerprint
 	memory *hashed
-	chart  chartNumber
+	chart  event.Entity
 	filed  []event.Hash // the decoded pages before the first that is in memory
 	done   int          // how many decoded pages the fingerprint has from an earlier read
 }
 
 func (h *hashed) resume(c chain) *hasher {
-	x := &hasher{memory: h, chart: c.number}
+	x := &hasher{memory: h, chart: c.entity}
 	if c.length() < longChart {
 		return x
 	}
@@ -42,7 +42,7 @@ func (h *hashed) resume(c chain) *hasher {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if p := h.byChart[c.number]; len(p.decodedPages) <= len(x.filed) && slices.Equal(p.decodedPages, x.filed[:len(p.decodedPages)]) {
+	if p := h.byChart[c.entity]; len(p.decodedPages) <= len(x.filed) && slices.Equal(p.decodedPages, x.filed[:len(p.decodedPages)]) {
 		x.Fingerprint = p.fingerprint.Clone()
 		x.done = len(p.decodedPages)
 	}
@@ -61,11 +61,11 @@ func (x *hasher) add(decodedPage int, entries []event.Entry) {
 	}
 }
 
-func (h *hashed) keep(chart chartNumber, p hashedPrefix) {
+func (h *hashed) keep(chart event.Entity, p hashedPrefix) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.byChart == nil {
-		h.byChart = map[chartNumber]hashedPrefix{}
+		h.byChart = map[event.Entity]hashedPrefix{}
 	}
 	h.byChart[chart] = p
 }

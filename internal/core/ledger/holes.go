@@ -6,9 +6,9 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A HoleVisitor is shown one entry that is named and has no body, and one of its charts, by its place in Named.
+// A HoleVisitor is shown one entry that is named and has no body, and one of its charts.
 // The entry lacks its Seen, and must not be kept.
-type HoleVisitor func(chart int, hole *event.Entry)
+type HoleVisitor func(chart event.Entity, hole *event.Entry)
 
 // HolesByChart visits each hole once for each of its charts. It goes page by page, and through each chart's holes in
 // position order. That is how a decoded page lies, so it costs a fifth of putting them all in order.
@@ -20,15 +20,16 @@ func (v *View) HolesByChart(visit HoleVisitor) error {
 			continue
 		}
 		var err error
-		byRows := s.base != nil && s.base.borrowed == nil
+		c, filed := v.files.baseContents(s)
+		byRows := filed && len(c.Borrowed) == 0
 		if byRows {
-			rows, err = s.base.readAll(v.files.fileCache, rows)
+			rows, err = c.readAll(v.files.fileCache, rows)
 		}
 		if !byRows || err != nil {
 			err = v.holesOfEntries(s, visit)
 		} else {
 			held = s.markHeld(held)
-			err = v.holesOfRows(s, rows, held, visit)
+			err = s.holesOfRows(c, rows, held, visit)
 		}
 		if err != nil {
 			return err
@@ -49,20 +50,20 @@ func (s *decodedPage) markHeld(held []bool) []bool {
 	return held
 }
 
-func (v *View) holesOfRows(s *decodedPage, rows []byte, held []bool, visit HoleVisitor) error {
+func (s *decodedPage) holesOfRows(c *contents, rows []byte, held []bool, visit HoleVisitor) error {
 	r := rowReader{skipSeen: true}
-	named := v.Named()
+	named := c.entities()
 	var e event.Entry
-	for _, g := range s.base.groups {
-		from, to := s.base.bounds(g.place)
-		for r.start(rows[from:to], named[g.chart:g.chart+1:g.chart+1]); r.more(); {
+	for place := range named {
+		from, to := c.bounds(uint32(place))
+		for r.start(rows[from:to], named[place:place+1:place+1]); r.more(); {
 			flags, seq := r.head()
 			if seq < s.page.From || seq > s.page.To {
 				r.fail()
 			}
-			r.entry(&e, flags, s.base)
+			r.entry(&e, flags, c)
 			if !r.bad && !held[seq-s.page.From] {
-				visit(int(g.chart), &e)
+				visit(named[place], &e)
 			}
 		}
 	}
@@ -74,7 +75,7 @@ func (v *View) holesOfEntries(s *decodedPage, visit HoleVisitor) error {
 	for i := range entries {
 		if e := &entries[i]; e.Body == nil {
 			for _, entity := range e.Entities {
-				visit(int(v.files.charts.give(entity, s.page)), e)
+				visit(entity, e)
 			}
 		}
 	}

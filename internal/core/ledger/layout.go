@@ -13,9 +13,11 @@ import (
 // so the summary's lists are valid only until then.
 type layout struct {
 	summary
-	rows     []byte // without their bodies, in order of position
+	table    contents
+	entities []event.Entity // in order of first appearance
+	rows     []byte         // without their bodies, in order of position
 	members  []member
-	lists    []list // one for each entity, in order of first appearance
+	lists    []list // one for each entity
 	byEntity map[event.Entity]int
 	byBoot   map[event.ID]int
 	byKind   map[string]int
@@ -41,7 +43,7 @@ type list struct {
 func (y *layout) layBase(entries []*event.Entry, source uint64) {
 	y.describe(entries)
 	y.Source = source
-	y.notes = notesOf(entries)
+	y.Notes = notesOf(entries)
 	for _, e := range entries {
 		key := y.keyOf(e)
 		y.scratch = appendSeen(y.scratch[:0], e.Seen)
@@ -55,11 +57,12 @@ func (y *layout) layBase(entries []*event.Entry, source uint64) {
 		}
 	}
 	for _, l := range y.lists {
-		y.Lengths = append(y.Lengths, l.length)
+		y.table.Lengths = append(y.table.Lengths, l.length)
 	}
+	y.table.name(y.entities)
 	if anyShared(entries) {
 		for _, l := range y.lists {
-			y.Lengths = append(y.Lengths, l.borrowed)
+			y.table.Borrowed = append(y.table.Borrowed, l.borrowed)
 		}
 	}
 }
@@ -77,7 +80,6 @@ func (y *layout) laySupplement(entries []*event.Entry, b *base, inBase []bool) {
 			}
 		}
 	}
-	y.Entities = y.Entities[:0]
 }
 
 // describe starts a summary with what the entries add up to.
@@ -118,10 +120,13 @@ func (y *layout) reset() {
 		y.byBoot = map[event.ID]int{}
 		y.byKind = map[string]int{}
 	}
-	y.summary = summary{
-		Held: y.Held[:0], Ends: y.Ends[:0], Blocks: y.Blocks[:0], Entities: y.Entities[:0], Authors: y.Authors[:0],
-		Lengths: y.Lengths[:0],
+	y.summary = summary{pageState: pageState{Held: y.Held[:0]}, Authors: y.Authors[:0]}
+	t := &y.table
+	*t = contents{
+		Ends: t.Ends[:0], Blocks: t.Blocks[:0], Lengths: t.Lengths[:0], Names: t.Names[:0], NameEnds: t.NameEnds[:0],
+		Hashes: t.Hashes[:0], Places: t.Places[:0], Authors: t.Authors[:0],
 	}
+	y.entities = y.entities[:0]
 	y.rows = y.rows[:0]
 	y.members = append(y.members[:0], member{})
 	y.lists = y.lists[:0]
@@ -135,7 +140,7 @@ func (y *layout) listOf(entity event.Entity) *list {
 	if !ok {
 		i = len(y.lists)
 		y.byEntity[entity] = i
-		y.Entities = append(y.Entities, entity)
+		y.entities = append(y.entities, entity)
 		y.lists = append(y.lists, list{})
 	}
 	return &y.lists[i]
@@ -168,13 +173,14 @@ func (y *layout) keyOf(e *event.Entry) rowKey {
 		y.byBoot[e.ID.OfBoot()] = i
 		y.Authors = slices.Grow(y.Authors, 1)[:i+1]
 		y.Authors[i] = author{First: e.ID, Stamps: y.Authors[i].Stamps[:0], counter: e.ID.Counter}
+		y.table.Authors = append(y.table.Authors, e.ID)
 	}
 	y.Authors[i].add(e)
 	kind, ok := y.byKind[e.Kind]
 	if !ok {
-		kind = len(y.Kinds)
+		kind = len(y.table.Kinds)
 		y.byKind[e.Kind] = kind
-		y.Kinds = append(y.Kinds, e.Kind)
+		y.table.Kinds = append(y.table.Kinds, e.Kind)
 	}
 	return rowKey{author: i, kind: kind, first: y.Authors[i].First.Counter}
 }
@@ -182,7 +188,7 @@ func (y *layout) keyOf(e *event.Entry) rowKey {
 // write gives the file, and completes the summary.
 func (y *layout) write(to io.Writer) error {
 	w := &y.writer
-	w.start(to, &y.summary)
+	w.start(to, &y.table)
 	for _, l := range y.lists {
 		w.startGroup(l.size)
 		for n := l.first; n != 0; n = y.members[n].next {
@@ -191,5 +197,5 @@ func (y *layout) write(to io.Writer) error {
 			w.rows = append(w.rows, m.body...)
 		}
 	}
-	return w.finish()
+	return w.finish(&y.summary)
 }

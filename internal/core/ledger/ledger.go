@@ -6,18 +6,21 @@
 // file cache. To absorb a run is to add it to its decodedPage. The ledger decides which page to absorb next (absorb.go),
 // and how little of it need be decoded (merge.go, gather.go). It also stamps new events (stamp.go), and reads charts (view.go).
 //
+// Little stays in memory for an old page. Postings say which pages name an entity (postings.go), and the order keeps the
+// ends of each stretch of one phone's stamps (stamps.go). The rest is read from the page's file when it is needed
+// (contents.go). What does stay in memory is stored for each 32 pages as a digest, which is all that a start reads (digest.go).
+//
 // Its invariants:
 //  1. All of it can be recomputed from the runs. So a file that is lost or damaged costs time, and never an answer.
 //  2. A body is called held only once it has been decoded and can be read. No reader waits for a page's decoding.
 //  3. A decoded page only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
 //  4. Only the page that is being stamped ever changes in place. The others are replaced, so a View is a snapshot that
 //     any goroutine may read.
-//  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order, and
-//     the former positions of an import over lost pages.
+//  5. Whatever takes time in proportion to a page is a Job, except for entering in the order its outside writes,
+//     its second stamps, and the former positions of an import over lost pages.
 package ledger
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -42,14 +45,13 @@ type Ledger struct {
 	runStore      *runstore.Store
 	files         *files
 	decodedPages  map[event.Span]*decodedPage
-	sorted        []*decodedPage // cached
+	sorted        []*decodedPage // the same, in order
 	known         event.Spans
 	returned      event.Spans
 	awaited       awaited
 	newlyReturned []event.Span // not yet merged into returned
 	stamps        *order.Index
 	writers       writers
-	versions      []uint64 // of each chart, by number; zero while it has no entries
 	open          *openTerm
 	unfiled       int // the bytes of stamped entries that are only in memory
 
@@ -65,6 +67,10 @@ type Ledger struct {
 	version        uint64
 	faults         []Fault
 	recent         []recentRead // the least recent first
+
+	undigested   map[event.Position]time.Duration // when each volume last changed, if it has since its digest
+	digesting    bool
+	nextDigestAt time.Duration
 }
 
 type retiredFile struct {
@@ -73,24 +79,35 @@ type retiredFile struct {
 	at   time.Duration
 }
 
-// Open reads the summaries of the decoded pages that still match the run store, and queues every other page to be absorbed.
-func Open(st *runstore.Store, fileCache store.FileCache) *Ledger {
+// Options say how a ledger indexes entities.
+type Options struct {
+	// Kinship is the same for the entities that Kin gives together. If it is nil, each stands alone.
+	Kinship func(event.Entity) event.Entity
+	// Release is the program's. Indexes that another release stored are made again.
+	Release string
+}
+
+// Open reads what it can of the decoded pages that still match the run store, and queues every other page to be absorbed.
+func Open(st *runstore.Store, fileCache store.FileCache, options Options) *Ledger {
 	l := &Ledger{
-		runStore: st, files: &files{fileCache: fileCache, runStore: st, charts: numbers{byEntity: map[event.Entity]chartNumber{}}}, stamps: order.NewIndex(),
-		decodedPages: map[event.Span]*decodedPage{}, undecoded: map[event.Span]*work{}, writers: writers{},
+		runStore: st, files: &files{fileCache: fileCache, runStore: st, options: options},
+		decodedPages: map[event.Span]*decodedPage{}, undecoded: map[event.Span]*work{}, writers: writers{}, undigested: map[event.Position]time.Duration{},
 	}
+	l.files.contents, l.files.authors = newCache[*contents](mostContents), newCache[map[event.ID]author](mostAuthors)
+	l.stamps = order.NewIndexOn(l.readStretch)
 	unused := fileCache.List()
+	var volume event.Position
 	for _, page := range st.Pages() {
-		items := slices.Clone(st.InPage(page))
-		if d, err := l.files.reopen(page, items, unused); err == nil {
-			for _, f := range d.decodedPage.files() {
-				delete(unused, f.name)
+		if start, _ := volumeOf(page); start != volume {
+			if volume = start; l.openDigest(volume, unused) {
+				delete(unused, digestName(volume))
 			}
-			l.install(d)
-			continue
 		}
-		for _, it := range items {
-			l.Absorb(it)
+		if l.decodedPages[page] == nil {
+			l.openPage(page, unused)
+		}
+		for _, f := range l.decodedPages[page].files() {
+			delete(unused, f.name)
 		}
 	}
 	for name := range unused {
@@ -99,29 +116,52 @@ func Open(st *runstore.Store, fileCache store.FileCache) *Ledger {
 	return l
 }
 
+// openPage is for a page that no digest has.
+func (l *Ledger) openPage(page event.Span, sizes map[string]int) {
+	items := slices.Clone(l.runStore.InPage(page))
+	if d, err := l.files.reopen(page, items, sizes); err == nil {
+		l.install(d)
+		return
+	}
+	for _, it := range items {
+		l.Absorb(it)
+	}
+}
+
 // install puts a decoded page in place of its last version.
 func (l *Ledger) install(d *draft) {
 	s := d.decodedPage
-	l.version++
-	for _, g := range d.groups {
-		l.touch(g.chart)
-	}
 	old := l.decodedPages[s.page]
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
-		d.eachStamp(l.stamps)
-		l.writers.addPage(d)
-		l.takeNotes(d)
-		l.followPagesEdges(d)
+		l.enterStamps(&d.stamps, s.page.Term)
+		l.takeNotes(s, &d.notes)
+	}
+	volume, bit := volumeOf(s.page)
+	if len(d.postings.Tags) > 0 {
+		l.files.postings.add(volume, bit, d.postings)
 	}
 	if old != nil {
 		l.unfiled -= old.stampedBytes
 		l.files.noteReplacement(s)
 	}
 	l.retire(old, s)
-	l.decodedPages[s.page] = s
-	l.sorted = nil
+	l.put(s)
+	if s.base != nil {
+		l.fileStamps(&d.stamps)
+	}
+	l.undigested[volume] = l.now
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == s.page })
 	l.known = l.known.Union(s.known)
+}
+
+func (l *Ledger) put(s *decodedPage) {
+	l.version++
+	l.decodedPages[s.page] = s
+	if i, found := findPage(l.sorted, s.page); found {
+		l.sorted[i] = s
+	} else {
+		l.sorted = slices.Insert(l.sorted, i, s)
+	}
 }
 
 // retire keeps the files of a page's last version for a while, and deletes those of any before it. A reader that has
@@ -143,14 +183,6 @@ func (l *Ledger) retire(old, next *decodedPage) {
 	}
 }
 
-// touch gives a chart a new version.
-func (l *Ledger) touch(chart chartNumber) {
-	if lack := int(chart) + 1 - len(l.versions); lack > 0 {
-		l.versions = append(l.versions, make([]uint64, lack)...)
-	}
-	l.versions[chart] = l.version
-}
-
 // Tick deletes retired files, and has decoded pages that a reader found damaged made again.
 func (l *Ledger) Tick(now time.Duration) {
 	for l.now = now; len(l.retired) > 0 && now-l.retired[0].at > retireAfter; l.retired = l.retired[1:] {
@@ -163,13 +195,6 @@ func (l *Ledger) Tick(now time.Duration) {
 		l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == page }) // it may have failed
 		l.schedule(page)
 	}
-}
-
-func (l *Ledger) inOrder() []*decodedPage {
-	if l.sorted == nil {
-		l.sorted = slices.SortedFunc(maps.Values(l.decodedPages), func(a, b *decodedPage) int { return event.CompareSpans(a.page, b.page) })
-	}
-	return l.sorted
 }
 
 // Version changes whenever anything in the ledger does.
@@ -230,18 +255,3 @@ func (l *Ledger) HasBoot(id event.ID) bool { return l.stamps.HasBoot(id) }
 
 // StampedTwice is the events with more than one position, in no order.
 func (l *Ledger) StampedTwice() []event.ID { return l.stamps.Twice() }
-
-// Met is every entity that the ledger has met, in that order. The caller must not change it.
-func (l *Ledger) Met() []event.Entity { return l.files.charts.all() }
-
-// Entities is every entity with a chart, and a version that changes when the chart's entries do.
-func (l *Ledger) Entities() map[event.Entity]uint64 {
-	versions := make(map[event.Entity]uint64, len(l.versions))
-	entities := l.files.charts.all()
-	for chart, version := range l.versions {
-		if version > 0 {
-			versions[entities[chart]] = version
-		}
-	}
-	return versions
-}

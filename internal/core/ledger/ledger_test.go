@@ -36,7 +36,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, pages int) *fixture {
 	f := &fixture{t: t, runStore: runstore.Open(memstore.New()), fileCache: memstore.NewFileCache()}
-	f.Ledger = ledger.Open(f.runStore, f.fileCache)
+	f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{})
 	r, counters, counts := rand.New(rand.NewPCG(1, 1)), map[event.PhoneID]uint32{}, map[event.Entity]uint32{}
 	for i := range pages * smallPage {
 		e := event.Entry{Position: event.Position{Term: smallTerm, Seq: uint32(i + 1)}, Essential: r.IntN(4) == 0}
@@ -102,7 +102,9 @@ func (f *fixture) check(held func(event.Entry) bool) {
 				want = e.Append(want)
 			}
 		}
-		if !bytes.Equal(got, want) || f.Entities()[patient(n)] == 0 {
+		kin, err := f.Kin(patient(n))
+		storetest.Must(f.t, err)
+		if !bytes.Equal(got, want) || !slices.Contains(kin, patient(n)) {
 			f.t.Fatalf("the chart of %v is wrong, or not listed", patient(n))
 		}
 	}
@@ -135,7 +137,7 @@ func TestChartsAreRightAtEachStageAndAfterARestart(t *testing.T) {
 		f.check(func(e event.Entry) bool { return e.Essential })
 		f.fetch(run.Rest)
 		f.check(all)
-		f.Ledger = ledger.Open(f.runStore, f.fileCache)
+		f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{})
 		if decoded := f.work(); decoded > 0 != full {
 			t.Errorf("with a full disk %v, a restart decoded %d pages", full, decoded)
 		}

@@ -121,7 +121,7 @@ func (c Changes) Charts(visit func(event.Entity)) error {
 
 func (c Changes) chartsOf(page changedPage) (entities []event.Entity, _ error) {
 	if len(page.appended) == 0 {
-		return c.view.ChartsIn(page.bounds), nil
+		return c.view.ChartsIn(page.bounds)
 	}
 	at := c.view.find(page.bounds)
 	err := c.view.each(c.view.decodedPages[at:at+1], func(e *event.Entry) {

@@ -54,7 +54,7 @@ func TestAMarkNamesEveryChartThatChangesAsPagesComeInAnyOrder(t *testing.T) {
 				charts[n] = chart
 			}
 		}
-		f.Ledger = ledger.Open(f.runStore, f.fileCache)
+		f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{})
 		if changes, named := f.since(mark); changes.Lost || len(named) > 0 {
 			t.Errorf("seed %d: a restart changed %d charts", seed, len(named))
 		}

@@ -43,7 +43,7 @@ func TestABodyOnManyChartsIsFiledOnce(t *testing.T) {
 	f.fetch(run.Index | run.Essential)
 	f.check(func(e event.Entry) bool { return e.Essential })
 	holes, want := 0, 0
-	if err := f.View().HolesByChart(func(int, *event.Entry) { holes++ }); err != nil {
+	if err := f.View().HolesByChart(func(event.Entity, *event.Entry) { holes++ }); err != nil {
 		t.Fatal(err)
 	}
 	for _, e := range f.entries {
@@ -57,7 +57,7 @@ func TestABodyOnManyChartsIsFiledOnce(t *testing.T) {
 
 	f.fetch(run.Rest)
 	f.check(all)
-	f.Ledger = ledger.Open(f.runStore, f.fileCache)
+	f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{})
 	if decoded := f.work(); decoded > 0 {
 		t.Errorf("a restart decoded %d pages", decoded)
 	}

@@ -85,24 +85,24 @@ func (v *View) Entries(visit func(*event.Entry) error) error {
 // CountsIn is how many known entries each entity has in a span. It reads only the pages that the span cuts through.
 func (v *View) CountsIn(span event.Span) (map[event.Entity]int, error) {
 	counts := map[event.Entity]int{}
-	named := v.Named()
 	for piece := range (event.Spans{span}).ByPage() {
 		s := v.decodedPageAt(piece.Page())
-		switch {
-		case s == nil || len(s.known) == 0:
-		case s.base != nil && piece.Covers(s.known.Hull()):
-			for _, g := range s.base.groups {
-				counts[named[g.chart]] += int(g.length)
+		if s == nil || len(s.known) == 0 {
+			continue
+		}
+		if c, filed := v.files.baseContents(s); filed && piece.Covers(s.known.Hull()) {
+			for place, entity := range c.entities() {
+				counts[entity] += int(c.Lengths[place])
 			}
-		default:
-			entries, err := v.files.entries(s)
-			if err != nil {
-				return nil, err
-			}
-			for _, e := range event.Pointers(Between(entries, piece)) {
-				for _, entity := range e.Entities {
-					counts[entity]++
-				}
+			continue
+		}
+		entries, err := v.files.entries(s)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range event.Pointers(Between(entries, piece)) {
+			for _, entity := range e.Entities {
+				counts[entity]++
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func TestPhotosThatComeBackOneByOneDoNotMultiplyTheFileCache(t *testing.T) {
 		photos = append(photos, site.Stamp(site.Write(0, strings.Repeat("x", run.LargeBody))))
 	}
 	runs, cache := runstore.Open(memstore.New()), memstore.NewFileCache()
-	l := ledger.Open(runs, cache)
+	l := ledger.Open(runs, cache, ledger.Options{})
 	cached := func() (bytes int) {
 		for _, size := range cache.List() {
 			bytes += size

@@ -26,14 +26,11 @@ type pageNotes struct {
 	Named    []namedCounters `cbor:"4,keyasint,omitempty"`
 }
 
-func (n *pageNotes) isEmpty() bool {
-	return len(n.Returned)+len(n.Unlinked)+len(n.Named) == 0 && !n.Placed
-}
-
 func notesOf(entries []*event.Entry) (notes pageNotes) {
 	var returned []event.Span
 	var named []event.ID
 	for _, e := range entries {
+		notes.Placed = notes.Placed || event.NamesFormer(e.ID, e.After)
 		if e.Fields == "" {
 			continue
 		}
@@ -60,16 +57,16 @@ func appendFormer(spans []event.Span, e *event.Entry) []event.Span {
 
 // takeNotes reads a page only if its summary shows that an import has placed some entry. If it cannot be read, its entries
 // keep their positions until the next start.
-func (l *Ledger) takeNotes(d *draft) {
-	l.newlyReturned = append(l.newlyReturned, d.notes.Returned...)
-	for _, id := range d.notes.Unlinked {
+func (l *Ledger) takeNotes(s *decodedPage, notes *pageNotes) {
+	l.newlyReturned = append(l.newlyReturned, notes.Returned...)
+	for _, id := range notes.Unlinked {
 		l.stamps.Link(id, event.Unlinked)
 	}
-	markedInAfter := func(a author) bool { return event.NamesFormer(a.First, a.After) }
-	if !d.notes.Placed && !slices.ContainsFunc(d.authors, markedInAfter) {
+	l.followPagesEdges(s.page, notes)
+	if !notes.Placed {
 		return
 	}
-	entries, _ := l.files.entries(d.decodedPage)
+	entries, _ := l.files.entries(s)
 	for _, e := range event.Pointers(entries) {
 		l.stamps.AddEntry(e)
 		l.newlyReturned = appendFormer(l.newlyReturned, e)

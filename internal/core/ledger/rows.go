@@ -13,7 +13,7 @@ import (
 //
 //	flags, sequence number, stamp, author, counter, time, kind, counts, [after], [fields], seen, body
 //
-// The author and the kind are places in the summary's lists. An entry of several entities names each beside its count.
+// The author and the kind are places in the table of contents. An entry of several entities names each beside its count.
 // A row of a supplement is a sequence number and a body.
 const (
 	isEssential = 1 << iota
@@ -29,7 +29,7 @@ type rowState struct {
 	stamped    int64
 }
 
-// A rowKey is the places of an entry's author and kind in the summary's lists, and that author's first counter.
+// A rowKey is the places of an entry's author and kind in the table of contents, and that author's first counter.
 type rowKey struct {
 	author, kind int
 	first        uint32
@@ -172,7 +172,7 @@ func (r *rowReader) head() (flags uint64, seq uint32) {
 }
 
 // next reads a whole row of a base. Of a pointer it gives only the sequence number, and the place of the group that has the rest.
-func (r *rowReader) next(e *event.Entry, b *base) (place uint32, elsewhere bool) {
+func (r *rowReader) next(e *event.Entry, b *contents) (place uint32, elsewhere bool) {
 	flags, seq := r.head()
 	if flags&isPointer != 0 {
 		e.Position.Seq = seq
@@ -183,23 +183,23 @@ func (r *rowReader) next(e *event.Entry, b *base) (place uint32, elsewhere bool)
 }
 
 // entry reads the rest of a row that is no pointer.
-func (r *rowReader) entry(e *event.Entry, flags uint64, b *base) {
+func (r *rowReader) entry(e *event.Entry, flags uint64, b *contents) {
 	r.stamped += r.varint()
 	author := r.uvarint()
 	counter := uint32(r.uvarint())
 	time := r.varint()
 	kind := r.uvarint()
-	if author >= uint64(len(b.authors)) || kind >= uint64(len(b.kinds)) {
+	if author >= uint64(len(b.Authors)) || kind >= uint64(len(b.Kinds)) {
 		r.fail()
 		return
 	}
 	e.Position = event.Position{Term: b.term, Seq: r.seq}
 	e.Stamped = r.stamped
 	e.Essential = flags&isEssential != 0
-	e.ID = b.authors[author]
+	e.ID = b.Authors[author]
 	e.ID.Counter += counter
 	e.Time = time + r.stamped*1000
-	e.Kind = b.kinds[kind]
+	e.Kind = b.Kinds[kind]
 	r.entities(e, flags)
 	e.After = event.ID{}
 	if flags&hasAfter != 0 {

@@ -40,10 +40,10 @@ func (y *layout) addPointer(l *list, e *event.Entry, place int) {
 type pointers map[uint32][]int
 
 // follow fills in the entries, which have only their sequence numbers.
-func (p pointers) follow(fileCache store.FileCache, b *base, chart []event.Entry) error {
+func (p pointers) follow(fileCache store.FileCache, b *contents, chart []event.Entry) error {
 	var r rowReader
 	for place, wanted := range p {
-		if int(place) >= len(b.ends) {
+		if int(place) >= len(b.Ends) {
 			return store.ErrDamaged
 		}
 		rows, err := b.readGroup(fileCache, place)

@@ -30,12 +30,11 @@ func (s *decodedPage) bytes() int {
 // ChartWeight is about how much memory a fold of an entity's whole chart holds on to: the entries that it brings from
 // the disk, and the large bodies that it would keep from being freed.
 func (l *Ledger) ChartWeight(entity event.Entity) int64 {
-	c := chain{number: l.numberOf(entity)}
-	c.decodedPages = l.files.charts.within(l.inOrder(), c.number)
-	weight := c.weight()
+	c := chain{view: &View{files: l.files}, entity: entity, decodedPages: l.files.pagesOf(l.sorted, entity)}
+	weight, hash := c.weight(), hashOf(entity)
 	for _, s := range c.decodedPages {
 		for i := range s.entries {
-			if i < len(s.stampedOn) && s.stampedOn[i] == c.number {
+			if i < len(s.stampedOn) && s.stampedOn[i] == hash {
 				weight += event.EntryWeight
 			}
 			if e := &s.entries[i]; len(e.Body) >= largeBody && slices.Contains(e.Entities, entity) {
@@ -48,14 +47,41 @@ func (l *Ledger) ChartWeight(entity event.Entity) int64 {
 
 // FiledWeight is the part of that which comes from the disk.
 func (l *Ledger) FiledWeight(entity event.Entity) int64 {
-	return (&View{files: l.files, decodedPages: l.inOrder()}).FiledWeight(entity)
+	return (&View{files: l.files, decodedPages: l.sorted}).FiledWeight(entity)
 }
 
 // FiledWeight is Ledger.FiledWeight, as of the view.
 func (v *View) FiledWeight(entity event.Entity) int64 {
-	number, known := v.files.charts.find(entity)
-	if !known {
-		return 0
+	return chain{view: v, entity: entity, decodedPages: v.files.pagesOf(v.decodedPages, entity)}.weight()
+}
+
+// measure gives how many of an entity's entries are in a decoded page's files, and about their size as canonical bytes.
+// It counts nothing for a file that cannot be read.
+func (f *files) measure(s *decodedPage, entity event.Entity) (length int, bytes int64) {
+	const savedByRow = 64
+	c, ok := f.baseContents(s)
+	if !ok {
+		return 0, 0
 	}
-	return chain{number: number, decodedPages: v.files.charts.within(v.decodedPages, number)}.weight()
+	place, ok := c.placeOf(entity)
+	if !ok {
+		return 0, 0
+	}
+	length = int(c.Lengths[place])
+	bytes = savedByRow*int64(length) + c.bytesAt(place)
+	if s.supplement != nil {
+		if more, err := f.contentsOf(s, s.supplement); err == nil {
+			bytes += more.bytesAt(place)
+		}
+	}
+	return length, bytes
+}
+
+// bytesAt is the size of a group's rows, with those that it points to.
+func (c *contents) bytesAt(place uint32) int64 {
+	from, to := c.bounds(place)
+	if len(c.Borrowed) > 0 {
+		return int64(to-from) + int64(c.Borrowed[place])
+	}
+	return int64(to - from)
 }

@@ -14,7 +14,7 @@ func (l *Ledger) Overfull() bool { return l.unfiled > 4*mostUnfiled }
 func (l *Ledger) Spill(keep int) {
 	filling, _ := l.Filling()
 	room := mostUnfiled
-	for _, s := range slices.Backward(l.inOrder()) {
+	for _, s := range slices.Backward(l.sorted) {
 		keep -= len(s.entries)
 		room -= s.stampedBytes
 		if (keep < 0 || room < 0) && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {

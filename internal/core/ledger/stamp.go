@@ -9,22 +9,29 @@ import (
 )
 
 // severalCharts stands for the charts of an entry that is on more than one.
-const severalCharts chartNumber = math.MaxUint32 - 1
+const severalCharts uint32 = math.MaxUint32
 
 // openTerm is the term that this server stamps in.
 type openTerm struct {
 	last    event.Position
-	counts  map[chartNumber]uint32
+	counts  map[event.Entity]*openChart
 	bytes   int       // of bodies and names in the page that is being filled
 	hash    hash.Hash // of that page
 	scratch []byte
+}
+
+// An openChart is one entity's entries in the open term.
+type openChart struct {
+	count    uint32
+	tag      tag
+	lastPage uint32 // the start of the page that has the last of them
 }
 
 // OpenTerm has Stamp start a term's positions and chains. Zero closes the last one and opens none.
 func (l *Ledger) OpenTerm(term event.Term) {
 	l.open = nil
 	if term != 0 {
-		l.open = &openTerm{last: event.Position{Term: term}, counts: map[chartNumber]uint32{}}
+		l.open = &openTerm{last: event.Position{Term: term}, counts: map[event.Entity]*openChart{}}
 	}
 }
 
@@ -52,12 +59,10 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	l.noteOvertaken(&entry)
 	on := severalCharts
 	for i, entity := range e.Entities {
-		chart := l.files.charts.give(entity, page)
-		t.counts[chart]++
-		entry.Counts[i] = t.counts[chart]
-		l.touch(chart)
+		chart := l.countOn(entity, page)
+		entry.Counts[i] = chart.count
 		if len(e.Entities) == 1 {
-			on = chart
+			on = chart.tag.Name
 		}
 	}
 	s := l.decodedPages[page]
@@ -66,8 +71,7 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 		s = &decodedPage{page: page, entries: make([]event.Entry, 0, page.Len())}
 		t.hash = sha256.New()
 		t.hash.Write([]byte{event.PagePrefix})
-		l.decodedPages[page] = s
-		l.sorted = nil
+		l.put(s)
 	}
 	t.scratch = entry.Append(t.scratch[:0])
 	t.hash.Write(t.scratch)
@@ -92,6 +96,20 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 		l.writers.add(tag, event.Spans{t.last.Span()})
 	}
 	return t.last
+}
+
+// countOn notes one more entry of an entity, in the page that is being filled.
+func (l *Ledger) countOn(entity event.Entity, page event.Span) *openChart {
+	chart := l.open.counts[entity]
+	if chart == nil {
+		chart = &openChart{tag: l.files.tagOf(entity)}
+		l.open.counts[entity] = chart
+	}
+	if chart.count++; chart.lastPage != page.From {
+		chart.lastPage = page.From
+		l.files.postings.addStamped(page, chart.tag)
+	}
+	return chart
 }
 
 // noteOvertaken tells apps where an entry goes, if a later event of its phone has been stamped already.

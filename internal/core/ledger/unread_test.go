@@ -12,7 +12,7 @@ import (
 func TestARunThatCouldNotBeReadIsAbsorbedAfterARestart(t *testing.T) {
 	f, disk := newFixture(t, 1), memstore.New()
 	f.runStore = runstore.Open(disk)
-	f.Ledger = ledger.Open(f.runStore, f.fileCache)
+	f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{})
 	f.receive(f.entries[:40], run.Whole)
 	f.receive(f.entries[40:], run.Whole)
 	second := f.runStore.Items()[1].Key
@@ -20,7 +20,7 @@ func TestARunThatCouldNotBeReadIsAbsorbedAfterARestart(t *testing.T) {
 	f.work()
 
 	disk.FailReads(nil)
-	f.Ledger = ledger.Open(f.runStore, f.fileCache) // nobody has acted on the fault
+	f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{}) // nobody has acted on the fault
 	f.work()
 	f.check(all)
 }

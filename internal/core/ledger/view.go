@@ -25,7 +25,7 @@ type View struct {
 func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
 
 // View takes a snapshot.
-func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
+func (l *Ledger) View() *View { return l.viewOf(l.sorted) }
 
 func (l *Ledger) viewOf(decodedPages []*decodedPage) *View {
 	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known, returned: l.Returned()}
@@ -38,8 +38,13 @@ func (l *Ledger) viewOf(decodedPages []*decodedPage) *View {
 }
 
 func (v *View) find(page event.Span) int {
-	i, _ := slices.BinarySearchFunc(v.decodedPages, page, func(s *decodedPage, page event.Span) int { return event.CompareSpans(s.page, page) })
+	i, _ := findPage(v.decodedPages, page)
 	return i
+}
+
+// findPage gives the place of a page among some that are in order, or where it would go.
+func findPage(among []*decodedPage, page event.Span) (int, bool) {
+	return slices.BinarySearchFunc(among, page, func(s *decodedPage, page event.Span) int { return event.CompareSpans(s.page, page) })
 }
 
 // Fingerprint is the chain of every page's hash of its entries, second stamps included.

@@ -27,12 +27,12 @@ func (w writers) add(tag event.TokenTag, positions event.Spans) {
 	}
 }
 
-func (w writers) addPage(d *draft) {
+func (w writers) addAuthors(authors []author, term event.Term) {
 	found := map[event.TokenTag][]event.Span{}
-	for i := range d.authors {
-		a := &d.authors[i]
-		if tag := event.UnpackCaller(a.After).Token; a.First.Phone == 0 && tag != 0 {
-			for _, at := range a.stamps(d.decodedPage.page.Term) {
+	for i := range authors {
+		a := &authors[i]
+		if tag := event.UnpackCaller(a.After).Token; tag != 0 {
+			for _, at := range a.stamps(term) {
 				found[tag] = append(found[tag], at.Span())
 			}
 		}

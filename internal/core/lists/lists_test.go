@@ -23,7 +23,7 @@ func TestOneListServesUntilTheHistoryChanges(t *testing.T) {
 		t.Fatal("the phone is not kept waiting for a first list")
 	}
 	s := report.NewSnapshot(h.History, report.Standing{}, nil, nil)
-	job := l.Renew(l.Basis(0, "", 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Ward: s.Ward})
+	job := l.Renew(l.Basis(0, "", 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Kin: s.Kin, Ward: s.Ward})
 	l.Finish(time.Second, job())
 	if answers := l.Answers(time.Second); len(answers) != 1 || answers[0].Known {
 		t.Fatalf("the answers are %+v", answers)
@@ -42,7 +42,7 @@ func TestAListIsMadeAgainOnceAnAuthorIsKnown(t *testing.T) {
 	h.Hold(h.Seal(h.Stamp(3), run.Whole))
 	l := New(h.History, clinic.Care{}, h.Signer().Secret)
 	s := report.NewSnapshot(h.History, report.Standing{}, nil, nil)
-	l.Finish(time.Second, l.Renew(l.Basis(0, "", 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Ward: s.Ward})())
+	l.Finish(time.Second, l.Renew(l.Basis(0, "", 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Kin: s.Kin, Ward: s.Ward})())
 	h.Site.Change(roster.Change{Former: []roster.Assignment{{Line: 7, Ward: "North"}}})
 	if l.Confirm(time.Minute, l.Basis(0, "", 0)) {
 		t.Error("the list stands, though that author's patients are in another ward")

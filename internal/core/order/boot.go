@@ -3,34 +3,28 @@ package order
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/model/event"
 )
 
 // A boot is the earliest stamps of what one phone wrote between two starts of its app.
 type boot struct {
-	id       event.ID // with no counter
-	after    event.ID // the phone's last event before it
-	unlinked bool     // an import has lost its link, if it had one
-	placed   bool     // an import has listed some of its events at other places than their positions
-	bases    []uint32 // the first counter of each chunk, in order
-	chunks   []*chunk
-	recent   int    // the chunk last added to
-	highest  uint32 // counter
-	latest   event.Position
-	tip      bool // a next event stamped after latest would change no exception
-	// The stamps rise with the counters, as far as the chunks that are not listed here by their bases go.
-	changed []uint32
+	id        event.ID  // with no counter
+	after     event.ID  // the phone's last event before it
+	unlinked  bool      // an import has lost its link, if it had one
+	placed    bool      // an import has listed some of its events at other places than their positions
+	tip       bool      // a next event stamped after latest would change no exception
+	highest   uint32    // counter
+	stretches []stretch // in order of counter
+	latest    event.Position
+	loader    *loader
 }
 
-func baseOf(counter uint32) uint32 { return counter &^ (chunkSize - 1) }
-
-// find gives the place of a counter's chunk, or where that would go.
+// find gives the place of the stretch that has a counter, or where one would go.
 func (b *boot) find(counter uint32) (int, bool) {
-	if i := b.recent; i < len(b.bases) && b.bases[i] == baseOf(counter) {
-		return i, true
-	}
-	return slices.BinarySearch(b.bases, baseOf(counter))
+	i := sort.Search(len(b.stretches), func(i int) bool { return b.stretches[i].To >= counter })
+	return i, i < len(b.stretches) && b.stretches[i].From <= counter
 }
 
 // first is a counter's earliest stamp, or the zero position.
@@ -39,44 +33,71 @@ func (b *boot) first(counter uint32) event.Position {
 	if !found {
 		return event.Position{}
 	}
-	b.recent = i
-	return b.chunks[i].at(counter % chunkSize)
+	s := &b.stretches[i]
+	switch {
+	case counter == s.From:
+		return s.Span.First()
+	case counter == s.To:
+		return s.Span.Last()
+	case b.seqsOf(s) == nil:
+		return event.Position{}
+	}
+	return event.Position{Term: s.Span.Term, Seq: s.seqs[counter-s.From]}
 }
 
 // firstAfter is the earliest stamp of the next counter that has any, or the zero position.
 func (b *boot) firstAfter(counter uint32) event.Position {
-	n, _ := b.find(counter)
-	for ; n < len(b.chunks); n++ {
-		for i, at := range b.chunks[n].stamps() {
-			if b.bases[n]+i > counter {
-				return at
-			}
+	if counter >= b.highest {
+		return event.Position{}
+	}
+	i, _ := b.find(counter + 1)
+	return b.first(max(counter+1, b.stretches[i].From))
+}
+
+// setFirst gives a counter a stamp, in place of any that it has.
+func (b *boot) setFirst(counter uint32, at event.Position) {
+	one := Stretch{From: counter, To: counter, Span: at.Span()}
+	i, found := b.find(counter)
+	if found {
+		b.replace(i, one)
+		return
+	}
+	// A stretch that is not yet filed stays within one page, since pages are filed one by one.
+	if i > 0 {
+		if last := &b.stretches[i-1]; !last.filed && last.Precedes(one) && last.Span.Page() == at.Page() {
+			last.Join(one)
+			last.seqs = append(last.seqs, at.Seq)
+			return
 		}
 	}
-	return event.Position{}
+	b.stretches = slices.Insert(b.stretches, i, stretch{Stretch: one, seqs: []uint32{at.Seq}})
 }
 
-func (b *boot) setFirst(counter uint32, at event.Position) {
-	i, found := b.find(counter)
-	if !found {
-		b.bases = slices.Insert(b.bases, i, baseOf(counter))
-		b.chunks = slices.Insert(b.chunks, i, newChunk(at))
+// replace splits a stretch around one counter, which gets another stamp.
+func (b *boot) replace(i int, one Stretch) {
+	old := &b.stretches[i]
+	if b.seqsOf(old) == nil {
+		return
 	}
-	b.recent = i
-	c := b.chunks[i]
-	c.set(counter%chunkSize, at)
-	if !c.listed {
-		c.listed = true
-		b.changed = append(b.changed, baseOf(counter))
+	var parts []stretch
+	if old.From < one.From {
+		parts = append(parts, old.part(old.From, one.From-1))
 	}
+	parts = append(parts, stretch{Stretch: one, seqs: []uint32{one.Span.From}})
+	if one.To < old.To {
+		parts = append(parts, old.part(one.To+1, old.To))
+	}
+	b.stretches = slices.Replace(b.stretches, i, i+1, parts...)
 }
 
-// stamps yields each counter that has a stamp, in order.
-func (b *boot) stamps() iter.Seq2[uint32, event.Position] {
+// stamps yields each counter in a range that has a stamp, in order.
+func (b *boot) stamps(from, to uint32) iter.Seq2[uint32, event.Position] {
 	return func(yield func(uint32, event.Position) bool) {
-		for n, c := range b.chunks {
-			for i, at := range c.stamps() {
-				if !yield(b.bases[n]+i, at) {
+		for n, _ := b.find(from); n < len(b.stretches) && b.stretches[n].From <= to; n++ {
+			s := &b.stretches[n]
+			seqs := b.seqsOf(s)
+			for i := max(from, s.From) - s.From; int(i) < len(seqs) && s.From+i <= to; i++ {
+				if !yield(s.From+i, event.Position{Term: s.Span.Term, Seq: seqs[i]}) {
 					return
 				}
 			}
@@ -86,27 +107,3 @@ func (b *boot) stamps() iter.Seq2[uint32, event.Position] {
 
 // beginsDisk reports whether the boot's first event is known, and follows nothing.
 func (b *boot) beginsDisk() bool { return b.after.Counter == 0 && b.first(1).Seq != 0 }
-
-// rises reports whether all the boot's stamps are in the order of their counters, as they nearly always are.
-// It looks only at what has changed, so that a rebuild does not walk the whole history again for each page.
-func (b *boot) rises() bool {
-	for n := len(b.changed); n > 0; n-- {
-		i, _ := b.find(b.changed[n-1])
-		if !b.chunks[i].rises() || !b.risesInto(i) || !b.risesInto(i+1) {
-			return false
-		}
-		b.chunks[i].listed = false
-		b.changed = b.changed[:n-1]
-	}
-	return true
-}
-
-// risesInto reports whether the stamps rise through a chunk and the one before it, if there are both.
-func (b *boot) risesInto(i int) bool {
-	if i == 0 || i == len(b.chunks) {
-		return true
-	}
-	before := b.chunks[i-1]
-	c := b.chunks[i]
-	return before.rises() && c.rises() && before.last().Before(c.first())
-}

@@ -9,7 +9,10 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A long boot spans many chunks and several terms. Its stamps come in pages, in any order, and a few are out of place.
+// chunkSize is the unit in which the tests draw the lengths of boots.
+const chunkSize = 64
+
+// A long boot spans many stretches and several terms. Its stamps come in pages, in any order, and a few are out of place.
 func TestALongBootMovesWhatAPlainWalkWould(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 3))
@@ -17,7 +20,7 @@ func TestALongBootMovesWhatAPlainWalkWould(t *testing.T) {
 		for i := range positions {
 			positions[i] = event.Position{Term: event.Term(1 + i/100), Seq: uint32(1 + i%100)}
 		}
-		for range r.IntN(3) { // a cut at a chunk's end leaves each chunk rising
+		for range r.IntN(3) {
 			cut := min(len(positions), chunkSize*r.IntN(5)+r.IntN(2)*r.IntN(chunkSize))
 			slices.Reverse(positions[:cut])
 			slices.Reverse(positions[cut:])

@@ -10,7 +10,8 @@
 //     A note on the entry says where, and the rule above goes by that place.
 //
 // An [Index] is told of stamps, and of the links between a phone's boots. It gives an [Order], which lists only the
-// exceptions, so that it stays small and a chart can be arranged without the rest of the history.
+// exceptions, so that it stays small and a chart can be arranged without the rest of the history. The index stays small
+// too: it keeps the ends of each [Stretch], and asks a [Source] for the stamps between them when it needs one.
 //
 // Its invariants:
 //  1. The result depends only on the set of stamps and links, and not on the order in which they were added or how

@@ -7,27 +7,32 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// An Index knows every stamp of every event.
+// An Index knows every stamp of every event. Of those that have been filed, it keeps only the ends of each Stretch in memory.
 type Index struct {
 	boots    map[event.ID]*boot
 	lones    map[uint64]lone // by boot
 	byPhone  map[event.PhoneID][]*boot
-	later    map[event.ID][]event.Position // second stamps
+	twice    map[event.ID][]event.Position // all the stamps, in order, of each event that has several
 	found    map[event.PhoneID]exceptions
 	dirty    map[event.PhoneID]bool // their exceptions must be worked out again
 	keys     map[event.ID]bool      // the boots of outside writes that have more than one event
 	revision uint64
 	frozen   *Order
 	recent   *boot
+	loader   loader
 
 	placements     Placements
 	unlinkedStamps map[event.PhoneID]map[event.Position]unlinkedStamp
 }
 
-// NewIndex makes an empty index.
-func NewIndex() *Index {
+// NewIndex makes an empty index, in which nothing may be filed.
+func NewIndex() *Index { return NewIndexOn(nil) }
+
+// NewIndexOn makes an empty index that reads filed stamps from a source.
+func NewIndexOn(source Source) *Index {
 	return &Index{
-		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
+		loader: loader{source: source},
+		boots:  map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
 		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{},
 	}
@@ -38,7 +43,7 @@ func (x *Index) boot(id event.ID) *boot {
 	if x.recent == nil || x.recent.id != id {
 		x.recent = x.boots[id]
 		if x.recent == nil {
-			x.recent = &boot{id: id}
+			x.recent = &boot{id: id, loader: &x.loader}
 			x.boots[id] = x.recent
 			x.byPhone[id.Phone] = append(x.byPhone[id.Phone], x.recent)
 		}
@@ -82,25 +87,33 @@ func (x *Index) addToBoot(id event.ID, at event.Position) {
 		if id.Phone == 0 && b.highest != 0 {
 			x.keys[b.id] = true
 		}
-	case slices.Contains(x.later[id], at):
+	case slices.Contains(x.twice[id], at):
 		return
-	case at.Before(first):
-		b.setFirst(id.Counter, at)
-		x.addLater(id, first)
 	default:
-		x.addLater(id, at)
+		if at.Before(first) {
+			b.setFirst(id.Counter, at)
+		}
+		x.addSecond(id, first, at)
 	}
-	if id.Counter <= b.highest || at.Before(b.latest) || !b.tip {
-		x.touch(id.Phone)
+	x.noteAdded(b, Stretch{From: id.Counter, To: id.Counter, Span: at.Span()})
+}
+
+// noteAdded has a phone's exceptions worked out again, unless some new stamps simply follow all its others.
+func (x *Index) noteAdded(b *boot, s Stretch) {
+	if s.From <= b.highest || s.Span.First().Before(b.latest) || !b.tip {
+		x.touch(b.id.Phone)
 	}
-	b.highest = max(b.highest, id.Counter)
-	if b.latest.Before(at) {
-		b.latest = at
+	b.highest = max(b.highest, s.To)
+	if b.latest.Before(s.Span.Last()) {
+		b.latest = s.Span.Last()
 	}
 }
 
-func (x *Index) addLater(id event.ID, at event.Position) {
-	x.later[id] = append(x.later[id], at)
+// addSecond makes a new list, since an Order may share the old one.
+func (x *Index) addSecond(id event.ID, known, at event.Position) {
+	stamps := append([]event.Position{known, at}, x.twice[id]...)
+	slices.SortFunc(stamps, event.Position.Compare)
+	x.twice[id] = slices.Compact(stamps)
 	x.frozen = nil
 }
 
@@ -141,17 +154,29 @@ func (x *Index) HasBoot(id event.ID) bool {
 	return isLone || x.boots[id.OfBoot()] != nil
 }
 
+// Has reports whether an event has a stamp. It never reads the source.
+func (x *Index) Has(id event.ID) bool {
+	if b := x.boots[id.OfBoot()]; b != nil {
+		_, found := b.find(id.Counter)
+		return found
+	}
+	l, isLone := x.loneOf(id)
+	return isLone && l.counter == id.Counter
+}
+
 // Stamps is every stamp of an event, the earliest first.
 func (x *Index) Stamps(id event.ID) []event.Position {
-	first, ok := x.First(id)
-	if !ok {
-		return nil
+	if stamps := x.twice[id]; stamps != nil {
+		return slices.Clone(stamps)
 	}
-	return append([]event.Position{first}, slices.SortedFunc(slices.Values(x.later[id]), event.Position.Compare)...)
+	if first, ok := x.First(id); ok {
+		return []event.Position{first}
+	}
+	return nil
 }
 
 // Twice is the events that have more than one stamp, in no order.
-func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.later)) }
+func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.twice)) }
 
 // Order is the present exceptions to position order. Later changes to the index leave it alone.
 func (x *Index) Order() *Order {
@@ -169,7 +194,7 @@ func (x *Index) Order() *Order {
 			Seconds: map[event.Position]bool{}, Moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
 			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{}, Placements: slices.Clone(x.placements),
 		}
-		for id := range x.later {
+		for id := range x.twice {
 			stamps := x.Stamps(id)
 			x.frozen.Again[stamps[0]] = stamps[1:]
 			for _, at := range stamps[1:] {

@@ -18,7 +18,7 @@ func (x *Index) OfBoot(id event.ID) (ids []event.ID) {
 	if b == nil {
 		return nil
 	}
-	for counter := range b.stamps() {
+	for counter := range b.stamps(0, b.highest) {
 		ids = append(ids, event.ID{Phone: id.Phone, Boot: id.Boot, Counter: counter})
 	}
 	return ids

@@ -12,12 +12,14 @@ func (x *Index) FirstStampedIn(phone event.PhoneID, set event.Spans) (ids []even
 		}
 	}
 	for _, b := range x.byPhone[phone] {
-		if len(set) == 0 || b.latest.Before(set[0].First()) {
-			continue
-		}
-		for counter, at := range b.stamps() {
-			if set.Has(at) {
-				ids = append(ids, event.ID{Phone: phone, Boot: b.id.Boot, Counter: counter})
+		for _, s := range b.stretches {
+			if !set.Overlaps(s.Span) {
+				continue
+			}
+			for counter, at := range b.stamps(s.From, s.To) {
+				if set.Has(at) {
+					ids = append(ids, event.ID{Phone: phone, Boot: b.id.Boot, Counter: counter})
+				}
 			}
 		}
 	}

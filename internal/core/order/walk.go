@@ -139,30 +139,20 @@ func (w *walk) earliest(b *boot, depth uint64) event.Place {
 			floor = earlier(floor, w.earliest(children[0], depth+1))
 		}
 	}
-	// Nearly always, the boots that follow do so from this one's end, and nothing in it has to move.
-	follow(b.highest)
-	if len(children) == 0 && len(b.chunks) > 0 && !b.placed && b.rises() {
-		if last := b.chunks[len(b.chunks)-1].last(); last.Before(floor.Position) {
-			w.reach(last)
-			return event.PlaceAt(b.chunks[0].first())
-		}
-	}
-	for n, c := range slices.Backward(b.chunks) {
-		base := b.bases[n]
-		follow(base + chunkSize - 1)
-		if (len(children) == 0 || children[0].after.Counter < base) && !b.placed && c.rises() && c.last().Before(floor.Position) {
-			w.reach(c.last())
-			floor = event.PlaceAt(c.first())
+	for n := range slices.Backward(b.stretches) {
+		s := &b.stretches[n]
+		follow(s.To)
+		// Nearly always, no boot follows from the middle of a stretch, and nothing in it has to move.
+		if (len(children) == 0 || children[0].after.Counter < s.From) && !b.placed && s.Span.Last().Before(floor.Position) {
+			w.reach(s.Span.Last())
+			floor = event.PlaceAt(s.Span.First())
 			continue
 		}
-		for i := range slices.Backward(c.near[:]) {
-			at := c.at(uint32(i))
-			if at.Seq == 0 {
-				continue
-			}
+		for i, seq := range slices.Backward(b.seqsOf(s)) {
+			at := event.Position{Term: s.Span.Term, Seq: seq}
 			place := w.placements.Place(at)
 			w.reach(place.Position)
-			counter := base + uint32(i)
+			counter := s.From + uint32(i)
 			follow(counter)
 			if ceiling, has := w.ceilings[at]; has {
 				floor = earlier(floor, ceiling)

@@ -110,7 +110,7 @@ func (s *Snapshot) holeAfter(from event.Position, skip int) event.Position {
 func (s *Snapshot) ListingWeight(l Listing) int64 {
 	const perHole, perChart = 60, 400 // a hole's with the slack of a growing list
 	holes := s.countHoles()
-	charts := min(holes, len(s.Named()))
+	charts := min(holes, s.MostCharts())
 	listed := min(holes, charts*min(s.selectHoles(l).perChart, holes))
 	if l.From != (event.Position{}) {
 		listed = min(listed, l.Most)
@@ -123,16 +123,11 @@ func (s *Snapshot) ListGaps(l Listing) (*GapList, error) {
 	chosen := s.selectHoles(l)
 	list := &GapList{snapshot: s}
 	search := newSearch(s)
-	named := s.Named()
-	places := make([]int32, len(named)) // of each chart in the list, from 1
+	places := map[event.Entity]int32{} // of each chart in the list, from 1
 	var kinds kindNumbers
-	err := s.HolesByChart(func(chart int, e *event.Entry) {
-		if chart >= len(named) { // only a decoded page that the file cache refused can name a new one
-			named = s.Named()
-			places = append(places, make([]int32, len(named)-len(places))...)
-		}
+	err := s.HolesByChart(func(chart event.Entity, e *event.Entry) {
 		if places[chart] == 0 {
-			list.charts = append(list.charts, chartGaps{entity: named[chart], first: e.Position})
+			list.charts = append(list.charts, chartGaps{entity: chart, first: e.Position})
 			places[chart] = int32(len(list.charts))
 		}
 		place := int(places[chart] - 1)

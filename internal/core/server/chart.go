@@ -51,11 +51,6 @@ func (s *Server) Glance() Glance {
 // Versions is cheap to take.
 func (s *Server) Versions() Versions { return charts.VersionsOf(s.ledger, s.sharedVersion()) }
 
-// Entities is every entity with a chart, and a version that changes when the chart's entries or their order do.
-func (s *Server) Entities() map[event.Entity]uint64 {
-	return charts.Entities(s.ledger, s.sharedVersion())
-}
-
 // Version changes whenever any chart's entries do.
 func (s *Server) Version() uint64 { return s.ledger.Version() + uint64(s.sharedVersion()) }
 

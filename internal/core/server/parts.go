@@ -123,15 +123,18 @@ type readParts struct {
 	lister        *lists.Lister
 	chartGates    charts.Gates
 	chartRequests charts.Requests
-	spellings     charts.Spellings
 }
 
 // load starts the memory afresh. A reload gives it the same roster and run store again: they mirror the store, and a
 // disk that is failing might not give them back.
 func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	runs.Salvage(members)
+	options := ledger.Options{Release: s.cfg.Release}
+	if s.cfg.Care != nil {
+		options.Kinship = s.cfg.Care.Kinship
+	}
 	s.memory = memory{
-		history:  history.Open(members, runs, s.fileCache),
+		history:  history.Open(members, runs, s.fileCache, options),
 		roster:   members,
 		clients:  clients.NewTable(members, s.cfg.NoCustody),
 		sessions: map[Conn]*session{},

@@ -20,8 +20,14 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	}
 	s.Commit()
 	whole := len(m.Have.Held) == 0 // a phone has something of every chart in use
-	for _, other := range s.reads.spellings.Others(s.ledger, s.cfg.Care, m.Entity) {
-		s.sendChart(c, wire.AskChart{Entity: other, Recent: m.Recent}, whole)
+	kin, err := s.ledger.Kin(m.Entity)
+	if err != nil {
+		return // the server is about to reload, and the phone will ask again
+	}
+	for _, other := range kin {
+		if other != m.Entity {
+			s.sendChart(c, wire.AskChart{Entity: other, Recent: m.Recent}, whole)
+		}
 	}
 	s.sendChart(c, *m, whole)
 }

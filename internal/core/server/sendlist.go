@@ -41,7 +41,7 @@ func (s *Server) historyNow() census.History {
 	snapshot := s.Snapshot()
 	copied, unheard := snapshot.CopiedPhones(), snapshot.Unheard()
 	return census.History{
-		Stamps: snapshot.Stamps(), Read: snapshot.Charts(), Ward: snapshot.Ward, Wards: snapshot.Wards(), Zone: snapshot.Zone(),
+		Stamps: snapshot.Stamps(), Read: snapshot.Charts(), Kin: snapshot.Kin, Ward: snapshot.Ward, Wards: snapshot.Wards(), Zone: snapshot.Zone(),
 		Copied:  func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Unheard: func(term event.Term) []event.Term { return unheard[term] },
 	}

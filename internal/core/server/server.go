@@ -58,6 +58,8 @@ type Config struct {
 	DirectoryKey directory.Key
 	// DiskBehind, if set, reports whether too much has been put in the store that is not yet synced.
 	DiskBehind func() bool
+	// Release is the program's. Indexes that another release stored are made again.
+	Release string
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
 }

@@ -32,7 +32,9 @@ func newSite(t *testing.T) *site {
 
 func (s *site) round() census.Round {
 	edition := census.Edition{Term: s.Entries[len(s.Entries)-1].Position.Term, Number: uint32(len(s.Entries))}
-	return census.Round{History: census.History{Stamps: s.Thin, Read: s.Thin, Ward: s.Ward, Wards: []string{"A", "B"}}, Edition: edition}
+	index := s.Kin()
+	kin := func(entity event.Entity) ([]event.Entity, error) { return index(entity), nil }
+	return census.Round{History: census.History{Kin: kin, Stamps: s.Thin, Read: s.Thin, Ward: s.Ward, Wards: []string{"A", "B"}}, Edition: edition}
 }
 
 func (s *site) take(taker *census.Taker, round census.Round) *census.List {

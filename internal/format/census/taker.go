@@ -10,7 +10,7 @@ import (
 
 // Care is what a server is told about medicine. Its methods are safe on any goroutine.
 type Care interface {
-	// NewJudge starts on a history of which nothing has been met.
+	// NewJudge returns what says which charts are in use.
 	NewJudge() Judge
 	// Kinship is the same for entities that must be read together, such as the spellings of one wristband.
 	Kinship(event.Entity) event.Entity
@@ -38,8 +38,6 @@ func Essential(care Care, e *event.Entry) bool { return e.Essential || care.Esse
 
 // A Judge says which charts are in use.
 type Judge interface {
-	// Meet tells it of an entity that has a chart, any number of times.
-	Meet(event.Entity)
 	// Use reads an entity's history, and any others that bear on it.
 	Use(event.Entity, History) (Use, error)
 }
@@ -58,6 +56,8 @@ type History struct {
 	Ward   func(event.ID) string // of an event's author
 	Wards  []string              // that have phones
 	Zone   string                // the site's, in which a date alone is read
+	// Kin gives the entities that have a chart and the same kinship as one.
+	Kin func(event.Entity) ([]event.Entity, error)
 	// Copied and Unheard say which writes may not have seen each other, though they seem to. A patient whose place is
 	// in dispute is in use in each of the wards.
 	Copied  func(event.PhoneID) bool
@@ -149,9 +149,6 @@ func (t *Taker) tied(entity event.Entity) bool {
 // rejudge decides again on some entities, on those whose use rested on them, and on those that they turn out to be one with.
 func (t *Taker) rejudge(stirred map[event.Entity]bool, history History) error {
 	due := slices.Collect(maps.Keys(stirred))
-	for _, entity := range due {
-		t.judge.Meet(entity)
-	}
 	for entity, old := range t.uses {
 		if slices.ContainsFunc(old.read, func(read event.Entity) bool { return stirred[read] }) {
 			due = append(due, entity)

@@ -38,7 +38,6 @@ func (care) Attachment(string) bool { return false }
 func (care) Edition() int           { return 1 }
 
 func (care) Routine(kind string) bool { return kind == "note" }
-func (care) Meet(event.Entity)        {}
 
 func (care) Kinship(e event.Entity) event.Entity {
 	return event.Entity{Type: e.Type, Key: "P" + e.Key[1:]}
@@ -95,11 +94,11 @@ func (h history) outside(set event.Spans) history {
 	return h.where(func(e event.Entry) bool { return !set.Has(e.Position) })
 }
 
-func (h history) chartsIn(page event.Span) (in []event.Entity) {
+func (h history) chartsIn(page event.Span) (in []event.Entity, _ error) {
 	for _, e := range h.where(func(e event.Entry) bool { return page.Covers(e.Position.Span()) }) {
 		in = append(in, e.Entities[0])
 	}
-	return in
+	return in, nil
 }
 
 func (h history) plan() directory.Plan { return directory.PlanFor(h.spans(), h.spans(), second) }
@@ -109,10 +108,13 @@ func (h history) parts(t *testing.T, room int64) []directory.Part {
 	t.Helper()
 	from := directory.Source{ChartsIn: h.chartsIn, Care: care{}, Ends: make([]int64, len(h.plan().Covers()))}
 	from.Read = func(who event.Entity, thin event.Thinner) ([]event.Entry, error) { return thin(h.of(who)), nil }
-	for _, e := range h {
-		if !slices.Contains(from.Named, e.Entities[0]) {
-			from.Named = append(from.Named, e.Entities[0])
+	from.Kin = func(who event.Entity) (kin []event.Entity, _ error) {
+		for _, e := range h {
+			if other := e.Entities[0]; !slices.Contains(kin, other) && from.Care.Kinship(other) == from.Care.Kinship(who) {
+				kin = append(kin, other)
+			}
 		}
+		return kin, nil
 	}
 	from.Stamps = from.Read
 	press, err := directory.Press{}.Make(h.plan(), true, from, signer)

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/format/census"
@@ -87,8 +88,7 @@ func (p Plan) Owed(has Holding, phone event.PhoneID) (owed Holding) {
 // A Source is the history that parts are made from.
 type Source struct {
 	census.History
-	Named    []event.Entity // all that have charts
-	ChartsIn func(page event.Span) []event.Entity
+	ChartsIn func(page event.Span) ([]event.Entity, error)
 	Ends     []int64 // for each span that the plan's snapshot covers, a time by which all of it was stamped
 	Care     census.Care
 }
@@ -136,8 +136,11 @@ func (p Part) size() int64 {
 // Make is the press with all of a plan's volumes, and with its snapshot if that is asked for.
 func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press, error) {
 	tags := map[event.Entity]Tag{}
+	var unread error
 	chartsIn := func(page event.Span) (in []Tag) {
-		for _, entity := range from.ChartsIn(page) {
+		entities, err := from.ChartsIn(page)
+		unread = cmp.Or(unread, err)
+		for _, entity := range entities {
 			if _, met := tags[entity]; !met {
 				tags[entity] = TagOf(from.Care.Kinship(entity))
 			}
@@ -145,13 +148,17 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 		}
 		return in
 	}
-	made := p.volumes
+	before, made := p, p.volumes
 	p.plan = plan
 	p.volumes = make(map[event.Span]Part, len(plan.volumes))
 	for _, span := range plan.volumes {
 		p.volumes[span] = made[span]
 		if made[span].Data == nil {
 			p.volumes[span] = signer.Volume(span, chartsIn)
+			clear(tags) // or it would come to have every entity of the history
+		}
+		if unread != nil {
+			return before, unread
 		}
 	}
 	if !snapshot || plan.covered == 0 {
@@ -169,13 +176,12 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 func (p Press) take(from Source) (*Snapshot, error) {
 	covers := p.plan.Covers()
 	judge := from.Care.NewJudge()
-	spellings := map[event.Entity]int{}
-	for _, entity := range from.Named {
-		judge.Meet(entity)
-		spellings[from.Care.Kinship(entity)]++
+	candidates, err := p.candidates(from)
+	if err != nil {
+		return nil, err
 	}
 	inUse := Snapshot{Charts: map[event.Entity][]event.Entry{}}
-	for entity := range p.candidates(from) {
+	for entity := range candidates {
 		covered := false
 		_, err := from.Stamps(entity, func(stamps []event.Entry) []event.Entry {
 			covered = covered || slices.ContainsFunc(stamps, func(e event.Entry) bool { return covers.Has(e.Position) })
@@ -197,7 +203,11 @@ func (p Press) take(from Source) (*Snapshot, error) {
 	}
 	taken := &Snapshot{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}
 	for _, entity := range inUse.Entities() {
-		if spellings[from.Care.Kinship(entity)] > 1 {
+		spellings, err := from.Kin(entity)
+		if err != nil {
+			return nil, err
+		}
+		if len(spellings) > 1 {
 			continue // a reader that has not met the other spellings would not know to read them
 		}
 		entries, ok, err := needed(entity, covers, from)
@@ -213,15 +223,19 @@ func (p Press) take(from Source) (*Snapshot, error) {
 
 // candidates is the charts in the newest pages. To judge every chart would be to read the whole history, and those
 // that nobody has closed would make the snapshot grow with the mission. One that is overlooked comes from its pages.
-func (p Press) candidates(from Source) map[event.Entity]bool {
+func (p Press) candidates(from Source) (map[event.Entity]bool, error) {
 	candidates := map[event.Entity]bool{}
 	pages := p.plan.extent.Pages()
 	for _, page := range pages[max(0, len(pages)-snapshotLag-1):] {
-		for _, entity := range from.ChartsIn(page) {
+		entities, err := from.ChartsIn(page)
+		if err != nil {
+			return nil, err
+		}
+		for _, entity := range entities {
 			candidates[entity] = true
 		}
 	}
-	return candidates
+	return candidates, nil
 }
 
 // needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if

@@ -194,16 +194,17 @@ func (l *leader) checkRow(patient event.Entity, chart server.Chart) error {
 
 // A reading is a chart at one version.
 type reading struct {
-	version uint64
-	entries []event.Entry
+	versions server.Versions
+	entries  []event.Entry
 }
 
-// checkVersion checks that a chart has not changed unless its version has, since the API caches by that.
+// checkVersion checks that a chart has not changed unless the ledger says so, since stored summaries go by that.
 func (l *leader) checkVersion(entity event.Entity, entries []event.Entry) error {
 	last := l.read[entity]
-	version := l.core.Entities()[entity]
-	l.read[entity] = (reading{version, entries})
-	if last.version != version {
+	versions := l.core.Versions()
+	l.read[entity] = reading{versions, entries}
+	changed, all := versions.Since(last.versions)
+	if all || slices.Contains(slices.Collect(changed), entity) {
 		return nil
 	}
 	return check.Same(check.Answer{History: last.entries}, check.Answer{History: entries})

@@ -24,7 +24,6 @@ func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
 func (care) Lapses(event.Entity, string) bool         { return false }
 func (care) Abridger(event.Entity, int) event.Thinner { return nil }
-func (care) Meet(event.Entity)                        {}
 
 func inUse(entity event.Entity) bool { return entity.Key[len(entity.Key)-1]%3 != 2 }
 

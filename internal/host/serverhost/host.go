@@ -86,6 +86,7 @@ func (c Config) withDefaults() Config {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Server.Random = rand.Reader
 	c.Server.Workers = c.Workers
+	c.Server.Release = c.Release
 	return c
 }
 

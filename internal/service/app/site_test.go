@@ -222,7 +222,7 @@ func (s *testSite) truth() clinic.Site {
 	author := func(id event.ID) string { return strings.TrimPrefix(names.Author(id), server.OutsideAuthor) }
 	var index clinic.Index
 	s.do(func(srv *server.Server) {
-		for entity := range srv.Entities() {
+		for entity := range srv.Snapshot().Entities() {
 			index.Add(entity)
 		}
 	})

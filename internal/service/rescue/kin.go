@@ -131,20 +131,12 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	var foreign []*Wristband
 	var snapshot *server.Snapshot
 	var known origins
-	var here map[string][]event.Entity // the spellings of each wristband
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
 		err := im.site.Do(ctx, func(s *server.Server) {
 			snapshot = s.Snapshot()
 			known = origins{founded: s.Founded(), own: map[event.PhoneID]bool{}, imported: s.Roster().FormerWards(), later: s.Roster().ImportedLater()}
 			for _, m := range s.Roster().Members() {
 				known.own[m.Phone] = true
-			}
-			here = map[string][]event.Entity{}
-			for entity := range s.Entities() {
-				if record.TypeOf(entity) == record.PatientType {
-					key := record.KeyOf(entity.Key)
-					here[key] = append(here[key], entity)
-				}
 			}
 			foreign = foreignBands(s, survey, known.own)
 		})
@@ -157,6 +149,10 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 		if time.Since(began) > im.patience {
 			return errors.New("nothing was imported: wait for the rebuild to end, so that this site's own patients are known")
 		}
+	}
+	here, err := spellingsOfWristbands(snapshot)
+	if err != nil {
+		return err
 	}
 	former, err := known.formerPhones(snapshot)
 	if err != nil {
@@ -177,6 +173,20 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 		}
 	}
 	return refuseShared(doubtful, here, snapshot.Standing())
+}
+
+func spellingsOfWristbands(snapshot *server.Snapshot) (map[string][]event.Entity, error) {
+	spellings := map[string][]event.Entity{}
+	for entity, err := range snapshot.Entities() {
+		if err != nil {
+			return nil, err
+		}
+		if record.TypeOf(entity) == record.PatientType {
+			key := record.KeyOf(entity.Key)
+			spellings[key] = append(spellings[key], entity)
+		}
+	}
+	return spellings, nil
 }
 
 // foreignBands is the export's wristbands that have a line of another site, unless an earlier import began their charts.

@@ -38,7 +38,7 @@ func (p *Pool) Merge() (*History, error) {
 	coded := p.decodeShares()
 	p.applyRoster()
 	locked := p.addCarried()
-	l := ledger.Open(p.runStore, memstore.NewFileCache())
+	l := ledger.Open(p.runStore, memstore.NewFileCache(), ledger.Options{})
 	p.absorb(l)
 	valid, doubtful := p.sortOutExcluded()
 	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {

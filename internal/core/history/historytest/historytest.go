@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/run/runtest"
@@ -27,7 +28,7 @@ type Fixture struct {
 // another server, which has the roster and is not stamping.
 func New(t testing.TB, names ...string) *Fixture {
 	f := &Fixture{Site: runtest.NewSite(t, 1, names...), Store: memstore.New(), t: t}
-	f.History = history.Open(f.Site.Roster, runstore.Open(f.Store), memstore.NewFileCache())
+	f.History = history.Open(f.Site.Roster, runstore.Open(f.Store), memstore.NewFileCache(), ledger.Options{})
 	return f
 }
 
