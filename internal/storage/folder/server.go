@@ -18,6 +18,9 @@ import (
 // ErrNoSite means that a folder is no server's, and that no kit was given to make it one.
 var ErrNoSite = errors.New("holds no site")
 
+// snapshotFrom is the size from which a server's store is not read whole at a start. A slow card takes a second over that much.
+const snapshotFrom = 32 << 20
+
 // spoolBytes is how far the file cache's files may get ahead of a slow disk. It is about forty pages' bodies.
 const spoolBytes = 64 << 20
 
@@ -88,6 +91,7 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	case k == nil && !IsServer(dir):
 		return nil, fmt.Errorf("%s %w", dir, ErrNoSite)
 	}
+	options.SnapshotFrom = snapshotFrom
 	beneath, err := openFiles(filepath.Join(dir, storeDir), options)
 	if err != nil {
 		return nil, explainLock(err, dir, "server")

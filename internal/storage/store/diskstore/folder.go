@@ -61,6 +61,17 @@ func (f *folder) overwrite(name string, data []byte, sync bool) error {
 	})
 }
 
+// replace gives a file new content by way of a draft. A crash leaves the old content or the new.
+func (f *folder) replace(name, draft string, data []byte) error {
+	if f.full.Load() {
+		return &fs.PathError{Op: "write", Path: f.path(draft), Err: syscall.ENOSPC}
+	}
+	if err := f.overwrite(draft, data, true); err != nil {
+		return err
+	}
+	return f.step(false, func() error { return os.Rename(f.path(draft), f.path(name)) })
+}
+
 // remove durably deletes a file.
 func (f *folder) remove(name string) error {
 	err := f.step(false, func() error { return os.Remove(f.path(name)) })

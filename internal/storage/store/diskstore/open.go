@@ -12,14 +12,15 @@ import (
 	"lifeboat/internal/storage/durable"
 )
 
-// Open reads and checks every record in a folder. Unless the store is read-only, it makes the folder
-// if need be, and fails with durable.ErrLocked if it has an owner already.
+// Open reads and checks every record in a folder, but for those that a snapshot covers. Unless the store is read-only,
+// it makes the folder if need be, and fails with durable.ErrLocked if it has an owner already.
 func Open(dir string, options Options) (*Store, error) {
 	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}}
 	s.index = index{places: map[string]place{}, newest: newest{}, revertible: options.Revertible, vital: vital{}, isVital: options.Vital}
 	s.index.spillable = options.Spillable
 	s.index.spilledSums = map[string]uint32{}
 	s.whole = options.Whole
+	s.snapshotFrom = options.SnapshotFrom
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)
 	start := s.own
@@ -30,6 +31,7 @@ func Open(dir string, options Options) (*Store, error) {
 		return nil, errors.Join(err, s.release())
 	}
 	s.tidySoon()
+	s.scrubLater(scrubAfter, s.unchecked)
 	return s, nil
 }
 
@@ -124,6 +126,7 @@ func (s *Store) Close() (err error) {
 	defer s.writing.Unlock()
 	if s.lock != nil && !s.folder.closed.Load() {
 		err = s.flush(s.queued())
+		s.saveSnapshot(0)
 	}
 	return errors.Join(err, s.release())
 }

@@ -85,9 +85,12 @@ func parse(data []byte, s salt, off int64) (piece, bool) {
 }
 
 // pieces walks a whole segment. After noise it finds its footing again at the next salt.
-func pieces(data []byte, s salt) iter.Seq[piece] {
+func pieces(data []byte, s salt) iter.Seq[piece] { return piecesFrom(data, s, 0) }
+
+// piecesFrom starts at the offset of a record.
+func piecesFrom(data []byte, s salt, start int64) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
-		for off := int64(0); off < int64(len(data)); {
+		for off := start; off < int64(len(data)); {
 			p, ok := parse(data[off:], s, off)
 			if !ok {
 				p = piece{off: off, end: int64(len(data))}

@@ -22,8 +22,21 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 	synced := maps.Clone(m.synced)
 	// A log that only ends early, as a copy of a folder in use may, is as it once was. One with a hole is not.
 	holed, unread := false, false
+	snap := s.readSnapshot(labels, m)
+	restored := s.index.restore(snap)
 	for i, l := range labels {
-		seg := &segment{label: l}
+		seg := cmp.Or(restored[l], &segment{label: l})
+		delete(restored, l)
+		start := seg.size // the snapshot has the records before this
+		if start > 0 {
+			s.unchecked = append(s.unchecked, unchecked{seg, start})
+			s.snapshotNumber = snap.Segments[len(snap.Segments)-1].Number
+		}
+		if l.number < s.snapshotNumber && i < len(labels)-1 {
+			s.addSegment(seg)
+			delete(synced, l)
+			continue
+		}
 		data, err := s.load(seg, buf)
 		if err != nil {
 			return nil, err
@@ -35,24 +48,22 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 		}
 		proven := int64(math.MaxInt64) // a segment is synced before the next is begun
 		if i == len(labels)-1 {
-			proven = max(synced[l], lastDivider(data, l.salt))
+			proven = max(start, synced[l], lastDivider(data, l.salt))
 		}
 		// With neither a manifest nor a divider, as in a folder of 0.3.0, a flaw may lie far inside what was synced.
 		// A reader of a failing disk cannot tell either.
 		unsure := synced == nil && proven == 0 || s.lock == nil && len(s.damage) > 0
 		if seg.unread {
-			s.replayUnread(seg, data)
+			s.replayUnread(seg, data, start)
 			seg.size = cmp.Or(synced[l], seg.size)
 			s.head = nil
 			unread = true
 		} else {
-			holed = s.replaySegment(seg, data, proven, unsure) || holed
+			holed = s.replaySegment(seg, data, start, proven, unsure) || holed
 			unproven = data[min(proven, seg.size):seg.size]
 			s.head = seg
 		}
-		s.index.segments = append(s.index.segments, seg)
-		s.index.size += seg.size
-		s.number = l.number
+		s.addSegment(seg)
 		buf = data
 		delete(synced, l)
 	}
@@ -60,6 +71,7 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 		s.report(&segment{label: l}, fileMissing)
 		holed = holed || l.number < s.number
 	}
+	s.index.dropCompacted(restored)
 	s.hideDamaged()
 	spilled := s.readSpilled()
 	if holed || unread {
@@ -69,12 +81,18 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 	return unproven, nil
 }
 
-// replaySegment applies a segment's records. A flaw before offset proven is damage. A later one is
+func (s *Store) addSegment(seg *segment) {
+	s.index.segments = append(s.index.segments, seg)
+	s.index.size += seg.size
+	s.number = seg.number
+}
+
+// replaySegment applies a segment's records from an offset on. A flaw before offset proven is damage. A later one is
 // taken for a write that never finished: the segment ends there, since what follows may depend on what is lost.
 // If unsure is set, whole puts beyond it are queued again, in case they had been confirmed.
 // It reports whether any header was destroyed.
-func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bool) (holed bool) {
-	for p := range pieces(data, seg.salt) {
+func (s *Store) replaySegment(seg *segment, data []byte, start, proven int64, unsure bool) (holed bool) {
+	for p := range piecesFrom(data, seg.salt, start) {
 		switch {
 		case p.off >= seg.size:
 			if unsure && p.whole && p.kind == kindPut {
@@ -85,10 +103,10 @@ func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bo
 		case p.off >= proven:
 			seg.size = p.off
 		case p.kind == 0:
-			s.report(seg, fmt.Sprintf("bytes %d to %d are unreadable", p.off, p.end))
+			s.report(seg, p.flaw())
 			holed = true
 		default:
-			s.report(seg, store.DamagedRecord(p.key))
+			s.report(seg, p.flaw())
 			s.index.apply(seg, p.off, record{kindPut, p.key, p.value})
 		}
 	}

@@ -67,8 +67,8 @@ func (s *Store) salvage(l label, buf []byte) (data []byte, err error) {
 
 // replayUnread applies the whole records of such a file. One that is not whole may be sound on the disk, so its key is
 // only put out of sight, and not deleted.
-func (s *Store) replayUnread(seg *segment, data []byte) {
-	for p := range pieces(data, seg.salt) {
+func (s *Store) replayUnread(seg *segment, data []byte, start int64) {
+	for p := range piecesFrom(data, seg.salt, start) {
 		if p.whole {
 			s.index.apply(seg, p.off, p.record)
 		} else if p.kind != 0 {

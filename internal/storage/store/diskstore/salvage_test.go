@@ -90,7 +90,7 @@ func TestARecordInABadSectorIsHiddenButNotDeleted(t *testing.T) {
 	s := &Store{index: index{places: map[string]place{}}}
 	labels, err := listSegments(dir)
 	must(t, err)
-	s.replayUnread(&segment{label: labels[0]}, image)
+	s.replayUnread(&segment{label: labels[0]}, image, 0)
 	if len(s.List()) != 7 || len(s.queued()) > 0 {
 		t.Errorf("it lists %v, and has queued %v", s.List(), s.queued())
 	}
@@ -107,7 +107,7 @@ func TestARecordInABadSectorHidesTheValueThatItReplaced(t *testing.T) {
 	s := &Store{index: index{places: map[string]place{}}}
 	labels, err := listSegments(dir)
 	must(t, err)
-	s.replayUnread(&segment{label: labels[0]}, image)
+	s.replayUnread(&segment{label: labels[0]}, image, 0)
 	if _, listed := s.List()["key 0000"]; listed || len(s.List()) != 9 {
 		t.Errorf("it lists %v", s.List())
 	}

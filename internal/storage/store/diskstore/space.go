@@ -110,6 +110,7 @@ func (s *Store) tidy() {
 		s.beginPurge()
 		progress, err = s.compact(s.crowded())
 	}
+	s.saveSnapshot(snapshotEvery)
 	if progress && err == nil {
 		s.tidySoon()
 	}

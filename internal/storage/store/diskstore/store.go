@@ -31,6 +31,9 @@ type Options struct {
 	Vital func(key string) bool
 	// Spillable, if it is set, picks those of the vital keys that may be many. One that is deleted may come back at the next Open.
 	Spillable func(key string) bool
+	// SnapshotFrom, if it is set, is the size from which the store keeps a snapshot of its index. Open then reads only the
+	// end of the log, and checks the rest in the background. A store with vital keys keeps none.
+	SnapshotFrom int64
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
 	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.
@@ -49,12 +52,18 @@ type Store struct {
 	budget  atomic.Int64
 	tidying atomic.Bool // a goroutine is waiting to tidy
 
+	snapshotFrom int64       // as in Options
+	unchecked    []unchecked // what Open took from a snapshot
+
 	// writing is held across each change to the disk. No reader takes it.
 	writing sync.Mutex
 	head    *segment    // takes the next records; nil if they need a new one
 	number  uint32      // the highest segment number used
 	torn    bool        // the head's file may hold bytes beyond its size
 	moving  *compaction // under way
+
+	snapshotNumber uint32    // the highest segment number in the last snapshot
+	snapshotAt     time.Time // when that was written
 
 	// mu is never held across a system call. Changing the index takes both locks.
 	mu     sync.RWMutex
