@@ -22,6 +22,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/core/order"
@@ -111,7 +112,9 @@ func Open(st *runstore.Store, fileCache store.FileCache, options Options) *Ledge
 		}
 	}
 	for name := range unused {
-		fileCache.Delete(name)
+		if !strings.HasPrefix(name, store.KeptPrefix) {
+			fileCache.Delete(name)
+		}
 	}
 	return l
 }

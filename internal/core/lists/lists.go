@@ -9,6 +9,7 @@
 //  2. A list is given out only in the term that made it, and with the time at which it was last known to be right.
 //  3. A phone that asks for a fresh list gets one that has everything which the server had when it asked.
 //  4. The old lists that are kept, to send differences from, are bounded in number and in lines.
+//  5. What is stored (stored.go) is a cache. If it is lost, damaged, stale or of another release, that costs only time.
 package lists
 
 import (
@@ -20,6 +21,7 @@ import (
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store"
 )
 
 const (
@@ -36,6 +38,8 @@ type Lister struct {
 	history *history.History
 	care    census.Care
 	secret  trust.Secret
+	files   store.FileCache
+	release string
 
 	askers []asker
 	number uint32 // of the last list that was begun
@@ -43,7 +47,7 @@ type Lister struct {
 	lists     []*census.List // the newest last
 	basis     Basis          // of the newest
 	checkedAt time.Duration  // when the newest was last known to be right
-	taker     *census.Taker  // nil before the first list, and after a failure
+	taker     *storedTaker   // nil before the first list, and after a failure
 	taking    bool
 	restUntil time.Duration // after a failure
 }
@@ -55,8 +59,8 @@ type asker struct {
 }
 
 // New returns a Lister for the server with a secret key. Without care, it ignores every request.
-func New(h *history.History, care census.Care, secret trust.Secret) *Lister {
-	return &Lister{history: h, care: care, secret: secret}
+func New(h *history.History, care census.Care, secret trust.Secret, files store.FileCache, release string) *Lister {
+	return &Lister{history: h, care: care, secret: secret, files: files, release: release}
 }
 
 // Ask takes a phone's request, in place of any that it has waiting.

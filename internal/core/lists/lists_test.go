@@ -12,12 +12,13 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 func TestOneListServesUntilTheHistoryChanges(t *testing.T) {
 	h := historytest.New(t, "ann")
 	h.Hold(h.Seal(h.Stamp(3), run.Whole))
-	l := New(h.History, clinic.Care{}, h.Signer().Secret)
+	l := New(h.History, clinic.Care{}, h.Signer().Secret, memstore.NewFileCache(), "")
 	l.Ask(&clients.Session{Fenced: true}, &wire.AskList{})
 	if !l.Due(time.Second) || len(l.Answers(time.Second)) > 0 {
 		t.Fatal("the phone is not kept waiting for a first list")
@@ -40,7 +41,7 @@ func TestOneListServesUntilTheHistoryChanges(t *testing.T) {
 func TestAListIsMadeAgainOnceAnAuthorIsKnown(t *testing.T) {
 	h := historytest.New(t, "ann")
 	h.Hold(h.Seal(h.Stamp(3), run.Whole))
-	l := New(h.History, clinic.Care{}, h.Signer().Secret)
+	l := New(h.History, clinic.Care{}, h.Signer().Secret, memstore.NewFileCache(), "")
 	s := report.NewSnapshot(h.History, report.Standing{}, nil, nil)
 	l.Finish(time.Second, l.Renew(l.Basis(0, "", 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Kin: s.Kin, Ward: s.Ward})())
 	h.Site.Change(roster.Change{Former: []roster.Assignment{{Line: 7, Ward: "North"}}})

@@ -1,7 +1,6 @@
 package lists
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,30 +22,32 @@ type Basis struct {
 	known, held event.Spans
 	version     uint64
 	shared      charts.SharedVersion
-	wards       []string // that have phones; a patient who is moved to any other stays on the last one's board
-	authors     int      // how much is known of them, since a patient whose records name no ward is in their author's
-	unheard     string   // the terms that only clocks put in order
-	zone        string
-	versions    *charts.Versions // from the last time that they were compared; nil if every chart must be read again
+	authors     int // how much is known of them, since a patient whose records name no ward is in their author's
+	// facts is all else that any chart's use can depend on: the release, the wards that have phones, the copied phones,
+	// the terms that only clocks put in order, and the time zone.
+	facts string
 }
 
 // Basis is the history as it is now. The caller passes it to Confirm and, if that fails, to Renew.
 func (l *Lister) Basis(asOf int64, standing string, shared charts.SharedVersion) Basis {
 	known := l.history.Ledger.Known()
 	b := Basis{asOf: asOf, standing: standing, known: known, held: l.history.Ledger.Held(known), version: l.version(), shared: shared}
-	b.wards = roster.Wards(slices.Values(l.history.Roster.Members()))
-	b.authors = l.history.Roster.AuthorFacts()
-	b.unheard = fmt.Sprint(l.history.Roster.Unheard())
-	b.zone = l.history.Roster.Setting(roster.SettingZone)
-	if slices.Equal(b.wards, l.basis.wards) && b.authors == l.basis.authors && b.unheard == l.basis.unheard && b.zone == l.basis.zone {
-		b.versions = l.basis.versions
+	r := l.history.Roster
+	members := r.Members()
+	copied := slices.Clone(r.FormerCopied())
+	for _, m := range members {
+		if m.Copied {
+			copied = append(copied, m.Line)
+		}
 	}
+	b.authors = r.AuthorFacts()
+	b.facts = fmt.Sprintf("%q %q %v %v %q", l.release, roster.Wards(slices.Values(members)), copied, r.Unheard(), r.Setting(roster.SettingZone))
 	return b
 }
 
 // Confirm reports whether the newest list is still right. If it is, it counts as recent again.
 func (l *Lister) Confirm(now time.Duration, b Basis) bool {
-	if !l.hasList() || b.versions == nil || !b.same(l.basis) {
+	if !l.hasList() || !b.same(l.basis) {
 		return false
 	}
 	l.basis = b
@@ -65,28 +66,21 @@ type Taken struct {
 // its result to Finish.
 func (l *Lister) Renew(b Basis, from census.History) func() Taken {
 	if l.taker == nil {
-		l.taker = census.NewTaker(l.care)
+		l.taker = &storedTaker{care: l.care, files: l.files}
 	}
 	l.number++
 	l.taking = true
 	round := census.Round{History: from, Edition: census.Edition{Term: l.history.Term(), Number: l.number}, Held: b.held}
-	appended, onlyAppended := b.appendedTo(l.basis)
+	appended := b.appendedTo(l.basis)
 	var readers []func() ([]event.Entry, error)
 	for piece := range appended.ByPage() {
 		read, _ := l.history.Ledger.Reader(piece)
 		readers = append(readers, read)
 	}
-	earlier := cmp.Or(b.versions, &charts.Versions{})
-	if !onlyAppended {
-		b.versions = new(charts.VersionsOf(l.history.Ledger, b.shared))
-	}
+	view := l.history.Ledger.View()
 	taker := l.taker
 	secret := l.secret
 	return func() Taken {
-		if !onlyAppended {
-			changed, _ := b.versions.Since(*earlier)
-			round.Changed = slices.Collect(changed)
-		}
 		for _, read := range readers {
 			entries, err := read()
 			if err != nil {
@@ -94,7 +88,7 @@ func (l *Lister) Renew(b Basis, from census.History) func() Taken {
 			}
 			round.Appended = append(round.Appended, entries...)
 		}
-		list, err := taker.Take(round, secret)
+		list, err := taker.take(round, view, b, secret)
 		return Taken{list: list, basis: b, err: err}
 	}
 }
@@ -115,16 +109,17 @@ func (l *Lister) Finish(now time.Duration, t Taken) {
 }
 
 func (b Basis) same(other Basis) bool {
-	return b.shared == other.shared && slices.Equal(b.known, other.known) && slices.Equal(b.held, other.held)
+	return b.shared == other.shared && b.authors == other.authors && b.facts == other.facts &&
+		slices.Equal(b.known, other.known) && slices.Equal(b.held, other.held)
 }
 
 // appendedTo gives the new positions, if all that has happened is that a few whole entries were added at the end.
-func (b Basis) appendedTo(was Basis) (appended event.Spans, only bool) {
-	appended = b.known.Minus(was.known)
+func (b Basis) appendedTo(was Basis) event.Spans {
+	appended := b.known.Minus(was.known)
 	atEnd := len(appended) == 0 || len(was.known) == 0 || was.known[len(was.known)-1].Last().Before(appended[0].First())
-	grown := Basis{known: was.known.Union(appended), held: was.held.Union(appended), shared: was.shared}
-	if b.versions == nil || !atEnd || appended.Len() > maxAppended || !b.same(grown) {
-		return nil, false
+	was.known, was.held = was.known.Union(appended), was.held.Union(appended)
+	if !atEnd || appended.Len() > maxAppended || !b.same(was) {
+		return nil
 	}
-	return appended, true
+	return appended
 }

@@ -154,7 +154,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	s.loadUpkeep()
 	s.directory = s.newDirectoryParts()
 	s.loadRebuild()
-	s.reads.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret)
+	s.reads.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret, s.fileCache, s.cfg.Release)
 }
 
 func (s *Server) loadReview() {

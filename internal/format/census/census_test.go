@@ -11,9 +11,11 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/sorted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 var secret, _ = trust.NewSecret(rand.NewChaCha8([32]byte{}))
@@ -26,8 +28,13 @@ type site struct {
 	taken int // entries
 }
 
+func newTaker() *census.Taker {
+	dependents, _ := sorted.Open(memstore.NewFileCache(), "dependents")
+	return census.NewTaker(clinic.Care{}, dependents, nil)
+}
+
 func newSite(t *testing.T) *site {
-	return &site{Story: clinictest.New(), t: t, taker: census.NewTaker(clinic.Care{})}
+	return &site{Story: clinictest.New(), t: t, taker: newTaker()}
 }
 
 func (s *site) round() census.Round {
@@ -56,10 +63,8 @@ func (s *site) next() *census.List {
 // afresh reads every chart.
 func (s *site) afresh() *census.List {
 	round := s.round()
-	for _, e := range s.Entries {
-		round.Changed = append(round.Changed, e.Entities...)
-	}
-	return s.take(census.NewTaker(clinic.Care{}), round)
+	round.Changed = slices.Values(s.Named())
+	return s.take(newTaker(), round)
 }
 
 func (s *site) care(r *rand.Rand) {

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -69,21 +70,22 @@ type Round struct {
 	History
 	Edition  Edition
 	Held     event.Spans
-	Appended []event.Entry  // in order, and after all that the last round knew of
-	Changed  []event.Entity // in any other way
+	Appended []event.Entry          // in order, and after all that the last round knew of
+	Changed  iter.Seq[event.Entity] // in any other way, each any number of times; it may be nil
 }
 
 // A Taker makes one list after another. It reads a chart again only if its use may have changed, since at a busy site
 // every list would otherwise read most of the charts in use.
 type Taker struct {
-	care   Care
-	judge  Judge
-	uses   map[event.Entity]verdict
-	chains map[event.Entity]*chain // of the last list
+	care       Care
+	judge      Judge
+	dependents Dependents
+	unjudged   []event.Entity           // in use when an earlier Taker left off
+	uses       map[event.Entity]verdict // of the entities in use
+	chains     map[event.Entity]*chain  // of the last list
 }
 
-// A verdict is the use of an entity, and the charts that were read to decide it. It is kept if there is a use, or if a
-// change to another chart could give it one.
+// A verdict is the use of an entity, and the charts that were read to decide it.
 type verdict struct {
 	Use
 	read []event.Entity
@@ -94,22 +96,18 @@ type chain struct {
 	fingerprint event.Fingerprint
 }
 
-// NewTaker starts with no list. Its first round must name every entity as changed.
-func NewTaker(care Care) *Taker {
-	return &Taker{care: care, judge: care.NewJudge(), uses: map[event.Entity]verdict{}, chains: map[event.Entity]*chain{}}
+// NewTaker carries on from where an earlier Taker left off. If there was none, the dependents must be empty, and the
+// first round must name every entity as changed.
+func NewTaker(care Care, dependents Dependents, inUse []event.Entity) *Taker {
+	return &Taker{
+		care: care, judge: care.NewJudge(), dependents: dependents, unjudged: slices.Clone(inUse),
+		uses: map[event.Entity]verdict{}, chains: map[event.Entity]*chain{},
+	}
 }
 
 // Take makes and signs the next list. After an error, the Taker must not be used again.
 func (t *Taker) Take(round Round, secret trust.Secret) (*List, error) {
-	stirred := map[event.Entity]bool{}
-	for _, entity := range round.Changed {
-		stirred[entity] = true
-		delete(t.chains, entity)
-	}
-	for i := range round.Appended {
-		t.extend(&round.Appended[i], stirred)
-	}
-	if err := t.rejudge(stirred, round.History); err != nil {
+	if err := t.rejudge(round); err != nil {
 		return nil, err
 	}
 	list := &List{Header: Header{Edition: round.Edition, Held: round.Held}, Lines: []Line{}}
@@ -146,36 +144,29 @@ func (t *Taker) tied(entity event.Entity) bool {
 	return slices.ContainsFunc(t.uses[entity].Charts, func(other event.Entity) bool { return other.Type == entity.Type && other != entity })
 }
 
-// rejudge decides again on some entities, on those whose use rested on them, and on those that they turn out to be one with.
-func (t *Taker) rejudge(stirred map[event.Entity]bool, history History) error {
-	due := slices.Collect(maps.Keys(stirred))
-	for entity, old := range t.uses {
-		if slices.ContainsFunc(old.read, func(read event.Entity) bool { return stirred[read] }) {
-			due = append(due, entity)
-		}
+// rejudge decides again on every entity whose use a round may have changed.
+func (t *Taker) rejudge(round Round) error {
+	stirred := map[event.Entity]bool{}
+	for i := range round.Appended {
+		t.extend(&round.Appended[i], stirred)
 	}
-	judged := map[event.Entity]bool{}
-	for ; len(due) > 0; due = due[1:] {
-		entity := due[0]
-		if judged[entity] {
-			continue
-		}
-		judged[entity] = true
-		v, err := t.decide(entity, history)
-		if err != nil {
+	h := t.newHearing(round.History)
+	for _, entity := range slices.SortedFunc(maps.Keys(stirred), compareEntities) {
+		if err := h.stir(entity); err != nil {
 			return err
 		}
-		delete(t.uses, entity)
-		if len(v.Charts) > 0 || slices.ContainsFunc(v.read, func(read event.Entity) bool { return read != entity }) {
-			t.uses[entity] = v
-		}
-		for _, other := range v.read {
-			if other.Type == entity.Type {
-				due = append(due, other)
+	}
+	if round.Changed != nil {
+		for entity := range round.Changed {
+			delete(t.chains, entity)
+			if err := h.stir(entity); err != nil {
+				return err
 			}
 		}
 	}
-	return nil
+	due := t.unjudged
+	t.unjudged = nil
+	return h.judgeAll(due)
 }
 
 func (t *Taker) decide(entity event.Entity, history History) (v verdict, err error) {

@@ -43,6 +43,10 @@ type Purger interface {
 // Overhead is the most that a store may use on disk for a record, beyond its key and value: 24 bytes in the log, and 42 for encryption.
 const Overhead = 24 + 42
 
+// KeptPrefix begins the names of the files in a FileCache that would take minutes to recompute. A disk syncs those, so
+// that a power cut seldom loses one. The ledger, which deletes any other file that it does not know, leaves them alone.
+const KeptPrefix = "kept-"
+
 // A FileCache keeps large files that can be recomputed. Nothing in it need survive a crash, and it checks
 // nothing: its reader does. Every method is safe for concurrent use. Names are safe as file names.
 type FileCache interface {

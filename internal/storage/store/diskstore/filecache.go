@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -20,7 +21,8 @@ const drafts = ".drafts"
 // encryptedMark is an empty folder, inside a file cache, which says that its files are encrypted.
 const encryptedMark = ".encrypted"
 
-// A FileCache is a store.FileCache with an encrypted file for each name. It never syncs. Names are not encrypted.
+// A FileCache is a store.FileCache with an encrypted file for each name. It syncs only those with store.KeptPrefix.
+// Names are not encrypted.
 type FileCache struct {
 	dir  string
 	key  cryptfile.Key
@@ -82,7 +84,11 @@ func (s *FileCache) Put(name string, write func(io.Writer) error) error {
 		return err
 	}
 	encrypted := cryptfile.NewWriter(throttled{draft, s.Throttle}, s.key, name)
-	if err = errors.Join(write(encrypted), encrypted.Close(), draft.Close()); err == nil {
+	err = errors.Join(write(encrypted), encrypted.Close())
+	if err == nil && strings.HasPrefix(name, store.KeptPrefix) {
+		err = draft.Sync()
+	}
+	if err = errors.Join(err, draft.Close()); err == nil {
 		s.open.drop(name)
 		err = os.Rename(draft.Name(), path)
 	}

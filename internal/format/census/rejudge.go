@@ -1,0 +1,80 @@
+package census
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A hearing is the judging that one round does. It judges no entity twice.
+type hearing struct {
+	*Taker
+	history History
+	stirred map[nameHash]bool // every entity that has been judged, and whether its own chart has changed
+	// readers has, for each chart, the entities in use whose verdicts rested on it when the round began.
+	readers map[event.Entity][]event.Entity
+}
+
+func (t *Taker) newHearing(history History) *hearing {
+	h := &hearing{Taker: t, history: history, stirred: map[nameHash]bool{}, readers: map[event.Entity][]event.Entity{}}
+	for entity, v := range t.uses {
+		for _, chart := range v.read {
+			h.readers[chart] = append(h.readers[chart], entity)
+		}
+	}
+	return h
+}
+
+// stir decides again on an entity whose chart has changed, and on those whose use rested on it.
+func (h *hearing) stir(entity event.Entity) error {
+	hash := hashOf(entity)
+	if h.stirred[hash] {
+		return nil
+	}
+	dependents, err := h.dependentsOf(hash)
+	if err != nil {
+		return err
+	}
+	err = h.judgeAll(slices.Concat([]event.Entity{entity}, h.readers[entity], dependents))
+	h.stirred[hash] = true
+	return err
+}
+
+// judgeAll decides on some entities, and on those that they turn out to be one with.
+func (h *hearing) judgeAll(due []event.Entity) error {
+	for ; len(due) > 0; due = due[1:] {
+		entity := due[0]
+		hash := hashOf(entity)
+		if _, judged := h.stirred[hash]; judged {
+			continue
+		}
+		h.stirred[hash] = false
+		v, err := h.decide(entity, h.history)
+		if err != nil {
+			return err
+		}
+		if err := h.record(entity, v); err != nil {
+			return err
+		}
+		for _, other := range v.read {
+			if other.Type == entity.Type && other != entity {
+				due = append(due, other)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Taker) record(entity event.Entity, v verdict) error {
+	if len(v.Charts) > 0 {
+		t.uses[entity] = v
+		return nil
+	}
+	delete(t.uses, entity)
+	return t.noteDependent(entity, v.read)
+}
+
+// InUse is the entities that the last round found to be in use. With the dependents, they are all that a new Taker needs
+// to carry on from there.
+func (t *Taker) InUse() []event.Entity { return slices.SortedFunc(maps.Keys(t.uses), compareEntities) }
