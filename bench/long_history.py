@@ -47,7 +47,7 @@ class Mission(Site):
         self.server.stdout.readline()
 
     def start_phone(self) -> None:
-        self.phone = self.start("phone", "run", "--data", "phone", "--no-mdns")
+        self.phone = self.start("phone", "run", "--data", "phone", "--no-mdns", "--server", "https://" + self.address)
         threading.Thread(target=self.phone.stderr.read, daemon=True).start()
 
     def write(self, writes: int) -> None:

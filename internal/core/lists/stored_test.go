@@ -75,9 +75,10 @@ func TestAStoredListEqualsAFreshOneWhateverBefallsItsFiles(t *testing.T) {
 			w.write(bed(r.IntN(12)), sample(bed(r.IntN(12))))
 			w.now += r.Int64N(saveEvery.Milliseconds())
 			fault := r.IntN(10)
-			if fault == 0 {
+			switch fault {
+			case 0:
 				files.Crash(r)
-			} else if fault == 1 {
+			case 1:
 				files.Corrupt(r, 1)
 			}
 			if files.SetFull(fault == 2); fault < 6 {

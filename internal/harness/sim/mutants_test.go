@@ -58,7 +58,7 @@ var mutants = []struct {
 		{"core/phone/phone.go", "Boot: binary.BigEndian.Uint64(boot[:])", "Boot: 1 + binary.BigEndian.Uint64(boot[:])*0"},
 	}},
 	{"6 the stamp that arrives first counts", check.ErrReordered, []edit{
-		{"core/order/index.go", "case at.Before(first):", "case false:"},
+		{"core/order/index.go", "if at.Before(first) {", "if false {"},
 	}},
 	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
 		{"core/order/walk.go", "moves: w.moves,", "moves: nil,"},
@@ -75,7 +75,10 @@ var mutants = []struct {
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"core/server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},
 	}},
-	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"core/charts/versions.go", "versions[entity] += uint64(shared)", "versions[entity] += uint64(shared) >> 48 << 48"}}},
+	{"a chart's version ignores its order", check.ErrDiffers, []edit{
+		{"core/charts/versions.go", "v.shared != earlier.shared", "v.shared>>48 != earlier.shared>>48"},
+		{"core/ledger/mark.go", "reordered[page.Bounds])", "reordered[page.Bounds] && false)"},
+	}},
 	{"a page is released before others have it", check.ErrLost, []edit{
 		{"core/custody/plain.go", "p.copiesElsewhere(page) >= event.SafeCopies", "true"},
 	}},
