@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -194,6 +195,8 @@ func (a *App) boardLacks(engine phone.Status) string {
 		return "No server, and the last one was still gathering records. Patients may be missing, or have left."
 	case !serving(engine) && listedAt != 0 && a.inTouch():
 		return a.liveBoardLacks(engine)
+	case !serving(engine) && a.inTouch():
+		return words.Joined(" ", unchecked, a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
 	case !serving(engine) && listedAt != 0:
 		return "No server: anything written on other phones since it was last heard is missing."
 	case !a.listed.fresh() || a.behind.folding:

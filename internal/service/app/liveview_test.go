@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
@@ -190,6 +192,78 @@ func TestAColleaguesRecordStaysUntilItIsStamped(t *testing.T) {
 		}
 		if state := w.bea.chartOf("P-1").States[id]; state != "" || len(w.bea.files().Posted()) > 0 {
 			t.Errorf("the stamped dose's state is %q, and %v still wait", state, w.bea.files().Posted())
+		}
+	})
+}
+
+func TestAPostThatTheServerLeavesOutDoesNotStayOnTheChart(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.startHub("store", "office")
+		w.loseServer()
+		w.amal.write("P-1", "vitals", `"body":{"pulse":90}`)
+		id := w.amal.write("P-1", "vitals", `"body":{"pulse":150}`)
+		w.bea.chartOf("P-1")
+		w.work(20 * time.Second)
+		if state := w.bea.chartOf("P-1").States[id]; state != posted {
+			t.Fatalf("the reading's state is %q", state)
+		}
+		w.bea.Close()
+		w.start()
+		w.amal.use(time.Minute, onScreen)
+		w.writeAll(3000, func(n int) event.Write {
+			body := fmt.Appendf(nil, `{"pulse":80,"note":%q}`, event.Digest(fmt.Append(nil, n)).String())
+			return event.Write{Entities: []event.Entity{patient("P-1")}, Kind: "vitals", Body: body}
+		})
+		w.amal.use(time.Minute, onScreen)
+		w.bea = w.open(Config{Store: w.bea.records, Cache: w.bea.cache, Budget: 100_000}) // too little for the old pages
+		w.bea.use(time.Minute, onScreen)
+		if left := w.bea.files().Unstamped(patient("P-1"), 0); len(left) > 0 {
+			t.Errorf("%v still have no stamp", left)
+		}
+	})
+}
+
+func TestOnlyWhatWasTrulyConcurrentIsDisputed(t *testing.T) {
+	for _, looked := range []bool{true, false} {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			w.loseServer()
+			w.bea.chartOf("P-1")
+			w.amal.write("P-1", "triage", `"body":{"category":"red"}`)
+			w.work(5 * time.Second) // it reaches her phone either way
+			if looked {
+				w.bea.chartOf("P-1")
+			}
+			w.bea.write("P-1", "triage", `"body":{"category":"green"}`)
+			w.work(5 * time.Second)
+			before := w.amal.chartOf("P-1").Triage
+			w.replace()
+			w.work(time.Minute)
+			if after := must(w.truth().Summary("P-1")).Triage; before != after || after.Disputed == looked {
+				t.Errorf("looked: %v; the triage was %+v, and is %+v once stamped", looked, before, after)
+			}
+		})
+	}
+}
+
+func TestAPatientWhoLeftEarlyInAnOutageIsForgotten(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.loseServer()
+		w.hub.Do(func(p *phone.Phone, now clock.Now) {
+			now.Wall -= (30 * time.Hour).Milliseconds()
+			for _, line := range []string{
+				`{"type":"patient","key":"P-2","kind":"register","body":{"name":"Noor","ward":"office"}}`,
+				`{"type":"patient","key":"P-3","kind":"register","body":{"name":"Idris","ward":"office"}}`,
+				`{"type":"patient","key":"P-2","kind":"discharge","body":{"outcome":"home"}}`,
+			} {
+				must(p.Write(now, must(event.ParseWrite([]byte(line)))))
+			}
+		})
+		w.work(time.Minute)
+		if left, inCare := ask[Found](w.bea, "find", `"noor"`), ask[Found](w.bea, "find", `"idris"`); len(left.Matches) != 0 || len(inCare.Matches) != 1 {
+			t.Errorf("Find gives %v for the patient who left, and %v for the one in care", left.Matches, inCare.Matches)
+		}
+		if kept := w.bea.files().History(patient("P-2")); len(kept) > 0 {
+			t.Errorf("the phone keeps %d of their records", len(kept))
 		}
 	})
 }
