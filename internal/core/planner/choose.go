@@ -189,11 +189,19 @@ func (p *Planner) symbolsOf(h *Holder, need event.Spans, layer share.Layer) (tak
 	if !h.Ready {
 		return 0, 0
 	}
+	hull := need.Hull()
 	for _, holding := range h.Shares {
-		if holding.Layer != layer || !slices.ContainsFunc(need, holding.Spans.Overlaps) {
+		if holding.Layer != layer || !holding.Spans.Overlaps(hull) {
 			continue
 		}
-		if its := need.Intersect(holding.Spans.Within(need[0].Page())).Minus(h.failedCoded[layer]); len(its) > 0 {
+		its := need
+		if !holding.Spans.Covers(hull) {
+			its = its.Intersect(holding.Spans)
+		}
+		if h.failedCoded[layer].Overlaps(hull) {
+			its = its.Minus(h.failedCoded[layer])
+		}
+		if len(its) > 0 {
 			least, most := p.library.Taken(its, layer, h.Number)
 			taken = max(taken, most)
 			fresh = max(fresh, min(holding.Count, share.Half)-least)

@@ -46,6 +46,7 @@ type want struct {
 	levels []run.Parts
 	stage  Stage
 	coded  bool // it is to be met from symbols
+	old    bool // the page is known to be older than the last hours
 	sole   bool // one holder alone has it
 	// holders is those with a plain copy of any of the page. It is worked out when it is first needed.
 	holders []*Holder
@@ -143,7 +144,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		if !lacking(piece) {
 			continue
 		}
-		first := &want{page: page, levels: essentialLevels, stage: essentialsStage(piece, age, recent, spared)}
+		first := &want{page: page, levels: essentialLevels, stage: essentialsStage(piece, age, recent, spared), old: age > recent}
 		bodies := &want{page: page, levels: bodyLevels, stage: stageAt(age, recent)}
 		awaited := p.library.Awaited(page)
 		if awaited != 0 {
@@ -188,6 +189,9 @@ func stageAt(age, inUse int64) Stage {
 // the wants newest first, and they stay so.
 func compareWants(a, b *want) int {
 	rank := func(w *want) (n int) {
+		if w.old && w.stage == InUse { // a snapshot may yet come, and make these needless
+			n += 4
+		}
 		if w.levels[0] == run.Whole {
 			n += 2
 		}

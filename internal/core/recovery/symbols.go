@@ -93,9 +93,7 @@ func (f *Fetcher) HasAllOf(phone event.PhoneID, holding share.Holding, of event.
 
 // stranded is a page's blocks of other bodies that have enough symbols, and whose own essentials have not come.
 func (f *Fetcher) stranded(page event.Span) []share.Block {
-	return slices.DeleteFunc(f.Pile.Full(), func(block share.Block) bool {
-		return block.Layer != share.Rest || !page.Covers(block.Span) || f.HasEssentialsOf(block)
-	})
+	return slices.DeleteFunc(f.Pile.FullIn(page, share.Rest), f.HasEssentialsOf)
 }
 
 // needless reports whether one stored run has all that a block would decode to.

@@ -36,10 +36,10 @@ func Sum(items []Item) (all Holdings) {
 	return all
 }
 
-// Count is the most symbols that are held of a layer of any block that has some of the given positions.
+// Count is the most symbols that are held of a layer of any block that has some of the given positions of one page.
 func (all Holdings) Count(of event.Spans, layer Layer) (count int) {
 	for _, h := range all {
-		if h.Layer == layer && h.Count > count && slices.ContainsFunc(of, h.Spans.Overlaps) {
+		if h.Layer == layer && h.Count > count && h.Spans.Overlaps(of.Hull()) && slices.ContainsFunc(of, h.Spans.Overlaps) {
 			count = h.Count
 		}
 	}

@@ -61,6 +61,7 @@ type heap struct {
 	shares   map[event.PhoneID]*piled
 	shelved  map[event.PhoneID]int // the length of each share that is on the shelf
 	needed   int
+	symbols  int // in shares
 	decoding bool
 	unproved bool // it has taken a share with no proof
 
@@ -103,11 +104,7 @@ func (h *heap) keyOf(phone event.PhoneID, count int) string {
 }
 
 func (h *heap) lacks() int {
-	lacks := h.needed
-	for _, s := range h.shares {
-		lacks -= s.count
-	}
-	return max(lacks, 0)
+	return max(h.needed-h.symbols, 0)
 }
 
 // worthTrying reports whether the heap has enough symbols, or may have with doubted ones in a way that has not been tried.
@@ -197,6 +194,7 @@ func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
 		p.dropShelved(h, phone)
 	}
 	h.shares[phone] = s
+	h.symbols += s.count
 	h.unproved = h.unproved || !g.suspect
 	g.setTaken(phone, block, s.count)
 	p.grown(h)
@@ -237,7 +235,15 @@ func (p *Pile) drop(h *heap, phone event.PhoneID) {
 	if s := h.shares[phone]; s != nil && s.share == nil {
 		p.store.Delete(h.key(phone))
 	}
-	delete(h.shares, phone)
+	h.forget(phone)
+}
+
+// forget stops counting a phone's share, and leaves the disk as it is.
+func (h *heap) forget(phone event.PhoneID) {
+	if s := h.shares[phone]; s != nil {
+		h.symbols -= s.count
+		delete(h.shares, phone)
+	}
 }
 
 // Add takes a share that a phone was asked for, and reports whether it brought anything that counts.
@@ -314,6 +320,13 @@ func (p *Pile) Taken(of event.Spans, layer Layer, phone event.PhoneID) (least, m
 		return 0, 0
 	}
 	taken := g.taken[phone]
+	if len(taken) == 1 && !g.unasked[phone] { // the usual case, which is asked about very often
+		for block, count := range taken {
+			if block.Span.Covers(of.Hull()) {
+				return count, count
+			}
+		}
+	}
 	left := of
 	for _, block := range slices.SortedFunc(maps.Keys(taken), func(a, b Block) int { return taken[b] - taken[a] }) {
 		if !of.Overlaps(block.Span) {
@@ -367,6 +380,9 @@ func (p *Pile) Lacks(need event.Spans, layer Layer, except ...Block) int {
 	if g == nil {
 		return K
 	}
+	if len(g.heaps) == 1 && len(except) == 0 && g.heaps[0].block.Span.Covers(need.Hull()) {
+		return g.heaps[0].lacks()
+	}
 	for _, h := range slices.SortedFunc(slices.Values(g.heaps), func(a, b *heap) int { return a.lacks() - b.lacks() }) {
 		if slices.Contains(except, h.block) {
 			continue
@@ -391,6 +407,18 @@ func (p *Pile) LacksOf(block Block) int {
 func (p *Pile) Full() (blocks []Block) {
 	for _, h := range p.full {
 		blocks = append(blocks, h.block)
+	}
+	return blocks
+}
+
+// FullIn is those of them that are of one layer of a page.
+func (p *Pile) FullIn(page event.Span, layer Layer) (blocks []Block) {
+	if g := p.pages[pageLayer{page, layer}]; g != nil {
+		for _, h := range g.heaps {
+			if slices.Contains(p.full, h) {
+				blocks = append(blocks, h.block)
+			}
+		}
 	}
 	return blocks
 }

@@ -52,7 +52,7 @@ func (p *Pile) shelve(g *gathered, h *heap, unread unreadError) {
 		}
 		if errors.Is(unread.counted[phone], store.ErrUnreadable) && s.count > h.shelved[phone] {
 			h.shelved[phone] = s.count
-			delete(h.shares, phone)
+			h.forget(phone)
 		}
 		p.drop(h, phone)
 		g.setTaken(phone, h.block, 0)
