@@ -55,7 +55,8 @@ type Accounts struct {
 	running *custody.RunningTally // of the phones that were relied on when it was last used
 
 	essentialBytes map[uint64]int // of each page, by its seal
-	measuring      bool           // pages are being read for that
+	measuring      bool           // a job is finding or storing those
+	unsavedSizes   int
 
 	// As of the last census.
 	thick      event.Spans

@@ -5,9 +5,7 @@ import (
 
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
-	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
-	"lifeboat/internal/format/share"
 	"lifeboat/internal/model/event"
 )
 
@@ -76,56 +74,5 @@ func (a *Accounts) settledTest() func(runstore.Item) bool {
 			judged, holes = page, h.Extent.Within(page).Minus(h.Ledger.HeldIn(page)).Minus(h.Roster.WrittenOff())
 		}
 		return len(holes) == 0 && (allHeard || it.Time < old || h.Extent.Covers(page))
-	}
-}
-
-// NoteSize measures the essentials of a run that is being stored, if it is a page. Its shares are planned from that.
-func (a *Accounts) NoteSize(r run.Run) {
-	if r.Parts().Has(run.Paged | share.Essentials.Parts()) {
-		a.essentialBytes[r.Seal.ID()] = custody.EssentialBytes(r)
-	}
-}
-
-// Measured is a page that has been read to be measured.
-type Measured struct {
-	Item runstore.Item
-	Err  error // the caller should have the item repaired
-
-	run  run.Run
-	next []runstore.Item
-}
-
-// Measure returns a job that reads the first of the pages that were stored before this start, or nil. No share is planned
-// until they have all been read. The caller passes its result to FinishMeasuring.
-func (a *Accounts) Measure(pages custody.Pages) func() Measured {
-	var items []runstore.Item
-	for _, page := range pages {
-		if page.EssentialBytes == 0 {
-			items = append(items, page.Item)
-		}
-	}
-	if a.measuring || len(items) == 0 || !a.Site().Codes() {
-		return nil
-	}
-	return a.measureFirst(items)
-}
-
-// FinishMeasuring returns the job for the next page, or nil.
-func (a *Accounts) FinishMeasuring(m Measured) func() Measured {
-	if m.Err == nil {
-		a.NoteSize(m.run)
-	}
-	return a.measureFirst(m.next)
-}
-
-func (a *Accounts) measureFirst(items []runstore.Item) func() Measured {
-	a.measuring = len(items) > 0
-	if !a.measuring {
-		return nil
-	}
-	runs := a.history.Runs
-	return func() Measured {
-		r, err := runs.Read(items[0])
-		return Measured{Item: items[0], Err: err, run: r, next: items[1:]}
 	}
 }

@@ -255,3 +255,30 @@ func TestKinIsEverySpellingThatAViewHas(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoStandsUntilItsEntriesChangeOrItIsDamaged(t *testing.T) {
+	f := &restartable{fixture: newFixture(t, 2)}
+	computed := 0
+	expect := func(want int) {
+		t.Helper()
+		f.work()
+		got, err := f.View().Remember("test", event.Span{Term: smallTerm, From: 1, To: 2 * smallPage}, func() ([]byte, error) {
+			computed++
+			return []byte{byte(computed)}, nil
+		})
+		if err != nil || int(got[0]) != want {
+			t.Errorf("got the result of computation %v, want %d: %v", got, want, err)
+		}
+	}
+	f.receive(f.entries[:smallPage+5], run.Whole)
+	expect(1)
+	f.restart(f.fileCache)
+	expect(1)
+	f.fetch(run.Whole)
+	expect(2)
+	f.options.Release = "the next"
+	f.restart(f.fileCache)
+	expect(3)
+	f.fileCache.Corrupt(rand.New(rand.NewPCG(1, 1)), 100)
+	expect(4)
+}

@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -409,4 +410,26 @@ func TestAPhoneThatIsWrittenOffStillForgets(t *testing.T) {
 	}
 	s.pass(25 * time.Hour)
 	s.expectNothingReadable()
+}
+
+func TestARestartedServerPlansSharesWithoutReadingEveryPage(t *testing.T) {
+	const pages = 34
+	s := sharingSite(t, 6, 4<<20)
+	s.writePages(pages)
+	s.restart()
+	reads := 0
+	s.store.FailReads(func(key string) bool {
+		if runstore.IsKey(key) {
+			reads++
+		}
+		return false
+	})
+	s.connect(s.phones...)
+	if s.run(4 * time.Second); reads > pages/2 {
+		t.Errorf("it read %d runs", reads)
+	}
+	s.enrol(phone.Config{Budget: 4 << 20})
+	if sent := s.sharesSent(s.syncAll); sent < pages {
+		t.Errorf("a new phone was sent %d shares", sent)
+	}
 }

@@ -40,7 +40,7 @@ func (s *Server) tendShares() keeping.Census {
 	if len(s.writes.replicator.Unsafe().Intersect(s.upkeep.accounts.Thick())) > 0 {
 		s.writes.replicator.Recount()
 	}
-	start(s, s.upkeep.accounts.Measure(census.Tally.Pages()))
+	start(s, s.upkeep.accounts.Measure(census.Tally.Pages(), s.fileCache))
 	if !s.working() && !s.upkeep.compactor.Running() {
 		for c := range s.clients.Online {
 			s.upkeep.shares.ListSeals(c, census.Tally)
