@@ -15,6 +15,6 @@ rounds of writing with no pause. `Clear-Site-Data` would take other sites' unsen
 
 **Cost.** Erasing takes about three seconds more. It rests on how Chromium 156 behaves: no browser promises it.
 
-**Still open: a revoked phone.** It deletes its records, but keeps its databases for the writes that await review, and the records stay in the files.
+**A revoked phone** deletes its records, but keeps its databases for the writes that await review, and the records stayed in the files.
 The same writing and deleting was tried after each of its deletions. Chromium then rewrote its log as a table, with the name still in it.
-`web/test/erasing.test.js` shows that, and is expected to fail.
+That ended with [encryption](../encrypted-disks.md#the-browser): the phone moves what it keeps to a new key, and the old key leaves the files. `web/test/erasing.test.js` checks both.

@@ -95,6 +95,7 @@ func (p *Phone) erase(released event.Spans) {
 			p.shares.Remove(it.Block)
 		}
 	}
+	p.forgetUnlockSecret()
 	p.directory.Fit(0, 0) // its snapshot can be read
 	p.purging.purgedAt = 0
 	p.reportSoon()

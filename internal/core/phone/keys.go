@@ -28,10 +28,19 @@ func KeysOf(st store.Store) *unlock.PhoneKeys {
 
 func (p *Phone) onKeys(m *wire.Keys) { p.store.Put(keysKey, pack.Record(m.Keys)) }
 
+// forgetUnlockSecret leaves a phone that is erasing itself unable to open a server's disk. It keeps its rescue keys, which
+// lock whatever it must still hold.
+func (p *Phone) forgetUnlockSecret() {
+	if keys := p.Keys(); keys != nil && keys.Secret != (unlock.Secret{}) {
+		p.store.Delete(keysKey) // so that a store which shreds what is deleted does that
+		p.store.Put(keysKey, pack.Record(unlock.PhoneKeys{Rescue: keys.Rescue}))
+	}
+}
+
 // onAskKey gives a locked server the key to its disk, unless this phone knows that server to be revoked.
 func (p *Phone) onAskKey(m *wire.AskKey) error {
 	keys := p.Keys()
-	if keys == nil {
+	if keys == nil || keys.Secret == (unlock.Secret{}) {
 		return errNoKeys
 	}
 	answer, err := keys.Secret.Answer(m.Request, p.id.Site, p.roster.ServerRevoked, p.cfg.Random)

@@ -140,7 +140,7 @@ func TestAStolenServerSpareOrStandbyGivesNothing(t *testing.T) {
 	}
 }
 
-func TestAStolenStickGivesNothingAndTheKitOpensEveryDiskButAPhones(t *testing.T) {
+func TestAStolenStickGivesNothingUnlessTheKitIsStolenToo(t *testing.T) {
 	t.Parallel()
 	l := newLootedSite(t)
 	stopAll(l.phones)
@@ -175,14 +175,24 @@ func TestAStolenPhoneGivesWhatItHoldsAndOpensAStolenServer(t *testing.T) {
 	}
 
 	l.first.kill()
-	st, err := folder.ReadStore(l.path("kept-offline"), nil)
-	check(t, err)
+	check(t, l.openWithPhone("first", "kept-offline"))
+	if err := l.openWithPhone("first", "bea"); !errors.Is(err, kit.ErrWrongKey) {
+		t.Errorf("with a phone that has erased itself, opening the server gave %v", err)
+	}
+}
+
+// openWithPhone opens a stopped server's folder with the secret in a phone's.
+func (s *site) openWithPhone(server, phone string) error {
+	st, err := folder.ReadStore(s.path(phone), nil)
+	check(s.t, err)
 	defer st.Close()
-	opened, err := folder.ReadServer(l.first.dir, func(server trust.Server) (unlock.Key, error) {
-		return engine.KeysOf(st).Secret.KeyOf(server.Cert.Key), nil
+	opened, err := folder.ReadServer(s.path(server), func(id trust.Server) (unlock.Key, error) {
+		return engine.KeysOf(st).Secret.KeyOf(id.Cert.Key), nil
 	})
-	check(t, err)
-	check(t, opened.Close())
+	if err != nil {
+		return err
+	}
+	return opened.Close()
 }
 
 func TestAStolenHubGivesWhatItCarries(t *testing.T) {
