@@ -36,6 +36,9 @@ type Repairer struct {
 	scrubs     int
 	rereadAt   time.Duration
 	rereading  bool
+
+	reports      int // how many lines the store's report of damage had at the last scrub
+	suspectUntil time.Duration
 }
 
 // Needs is what a repair leaves for the rest of the server to do.

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/history/historytest"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/storage/store"
 )
 
@@ -45,5 +46,23 @@ func TestLosingARunThatTheLedgerLacksNeedsAReload(t *testing.T) {
 	it := h.Hold(h.Seal(h.Stamp(10), run.Whole).Only(run.Index))
 	if needs := r.Discard(it, store.ErrDamaged); !needs.Reload {
 		t.Errorf("needs %+v", needs)
+	}
+}
+
+type reportingDamage struct{ store.Store }
+
+func (reportingDamage) Damage() []string { return []string{"a record is damaged"} }
+
+func TestARunThatTheStoreDropsDoesNotWaitForItsTurn(t *testing.T) {
+	h := historytest.New(t, "ann")
+	first := h.Hold(h.Seal(h.Stamp(256), run.Whole))
+	h.Hold(h.Seal(h.Stamp(256), run.Whole))
+	h.Runs = runstore.Open(reportingDamage{h.Store})
+	compactor := compaction.New(h.History, 1)
+	r := New(0, h.History, compactor, &Log{})
+	h.Store.Delete(first.Key)
+
+	if r.FinishScrub(r.Scrub(scrubEvery)()); h.Runs.Len() != 1 || !compactor.IsPending(first.Span.Page()) {
+		t.Error("the first scrub did not find it")
 	}
 }

@@ -6,7 +6,11 @@ import (
 	"lifeboat/internal/format/runstore"
 )
 
-const scrubEvery = 2 * time.Second
+const (
+	scrubEvery = 2 * time.Second
+	// A store drops a damaged record within this long of reporting it.
+	dropsWithin = time.Minute
+)
 
 // Scrubbed is the result of reading one stored run.
 type Scrubbed struct {
@@ -27,6 +31,9 @@ func (r *Repairer) Scrub(now time.Duration) func() Scrubbed {
 	items := runs.InPage(pages[r.scrubs%len(pages)])
 	round := r.scrubs / len(pages)
 	it := items[round%len(items)]
+	if gone, found := r.vanished(now); found {
+		it = gone
+	}
 	r.compactor.Consider(it.Span.Page()) // a failed read may have kept it from being compacted
 	readDecodedPage, _ := r.history.Ledger.Reader(it.Span)
 	return func() Scrubbed {
@@ -34,6 +41,21 @@ func (r *Repairer) Scrub(now time.Duration) func() Scrubbed {
 		_, err := runs.Read(it)
 		return Scrubbed{item: it, err: err}
 	}
+}
+
+// vanished finds a run that the store has lately dropped by itself, so that it need not wait for its turn to be mended.
+func (r *Repairer) vanished(now time.Duration) (runstore.Item, bool) {
+	if reports := len(r.history.Runs.Damage()); reports != r.reports {
+		r.reports, r.suspectUntil = reports, now+dropsWithin
+	}
+	if now >= r.suspectUntil {
+		return runstore.Item{}, false
+	}
+	it, found := r.history.Runs.Vanished()
+	if found {
+		r.suspectUntil = now + dropsWithin // there may be more
+	}
+	return it, found
 }
 
 // FinishScrub discards the run if it was found damaged.

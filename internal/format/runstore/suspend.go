@@ -57,3 +57,17 @@ func (s *Store) supersede(added Item) {
 		return it.Key == added.Key
 	})
 }
+
+// Vanished finds an item that is in use, and that the store has dropped because its own check found it damaged.
+func (s *Store) Vanished() (Item, bool) {
+	stored := s.store.List()
+	for _, it := range s.Items() {
+		if _, listed := stored[it.Key]; !listed {
+			return it, true
+		}
+	}
+	return Item{}, false
+}
+
+// Damage is the store's report.
+func (s *Store) Damage() []string { return s.store.Damage() }
