@@ -6,3 +6,6 @@ import "lifeboat/internal/model/event"
 func (l *Ledger) FirstStampedIn(phone event.PhoneID, set event.Spans) []event.ID {
 	return l.stamps.FirstStampedIn(phone, set)
 }
+
+// RevisionOf rises whenever an event of a phone is given a stamp.
+func (l *Ledger) RevisionOf(phone event.PhoneID) int { return l.stamps.RevisionOf(phone) }

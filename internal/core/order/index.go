@@ -16,6 +16,7 @@ type Index struct {
 	found    map[event.PhoneID]exceptions
 	dirty    map[event.PhoneID]bool // their exceptions must be worked out again
 	keys     map[event.ID]bool      // the boots of outside writes that have more than one event
+	added    map[event.PhoneID]int  // how often each has been given new stamps
 	revision uint64
 	frozen   *Order
 	recent   *boot
@@ -31,8 +32,8 @@ func NewIndex() *Index { return NewIndexOn(nil) }
 // NewIndexOn makes an empty index that reads filed stamps from a source.
 func NewIndexOn(source Source) *Index {
 	return &Index{
-		loader: loader{source: source},
-		boots:  map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
+		loader: loader{source: source}, added: map[event.PhoneID]int{},
+		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
 		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{},
 	}
@@ -103,6 +104,7 @@ func (x *Index) noteAdded(b *boot, s Stretch) {
 	if s.From <= b.highest || s.Span.First().Before(b.latest) || !b.tip {
 		x.touch(b.id.Phone)
 	}
+	x.added[b.id.Phone]++
 	b.highest = max(b.highest, s.To)
 	if b.latest.Before(s.Span.Last()) {
 		b.latest = s.Span.Last()

@@ -25,3 +25,6 @@ func (x *Index) FirstStampedIn(phone event.PhoneID, set event.Spans) (ids []even
 	}
 	return ids
 }
+
+// RevisionOf rises whenever an event of a phone is given a stamp.
+func (x *Index) RevisionOf(phone event.PhoneID) int { return x.added[phone] }

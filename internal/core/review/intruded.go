@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/admission"
 	"lifeboat/internal/format/held"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -15,8 +16,13 @@ import (
 // revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
 func (q *Queue) Intruded() (ids []event.ID) {
 	h := q.history
-	for _, m := range h.Roster.Members() {
-		if !m.Revoked || m.Line != m.Phone {
+	if records := h.Roster.Vector().Len(); q.cleared == nil || records != q.clearedUnder {
+		q.cleared, q.clearedUnder = map[event.PhoneID]int{}, records
+	}
+	members := h.Roster.Members()
+	for i := range members {
+		m := &members[i]
+		if !m.Revoked || m.Line != m.Phone || q.isCleared(m) {
 			continue
 		}
 		untrusted := m.Untrusted(h.Extent)
@@ -33,6 +39,17 @@ func (q *Queue) Intruded() (ids []event.ID) {
 	}
 	slices.SortFunc(ids, event.ID.Compare)
 	return slices.Compact(ids)
+}
+
+// isCleared reports whether a revoked phone has no untrusted stamp. It remembers that, since a long mission retires a thousand
+// phones, and every read asks about them all.
+func (q *Queue) isCleared(m *roster.Member) bool {
+	l := q.history.Ledger
+	revision := l.RevisionOf(m.Phone)
+	if q.cleared[m.Phone] != revision && len(l.FirstStampedIn(m.Phone, m.Untrusted(l.Known()))) == 0 {
+		q.cleared[m.Phone] = revision
+	}
+	return q.cleared[m.Phone] == revision
 }
 
 // byRevokedTokens is the events at the roster's doubted positions. To find them is to look at every outside write, so

@@ -44,6 +44,10 @@ type Queue struct {
 	voidsNoted int                       // since it was opened
 	lacked     map[event.ID][]event.Span // the void positions of events that have not come
 
+	// cleared has the revoked phones that have no untrusted stamp, each with the revision of its stamps when that was found.
+	cleared      map[event.PhoneID]int
+	clearedUnder int // how many records the roster had
+
 	doubted     []event.ID  // what revoked tokens wrote
 	doubtedHeld event.Spans // the positions that those were found in
 
