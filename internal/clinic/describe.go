@@ -69,17 +69,9 @@ func describeRegister(r *record.Record) string {
 	return words.Joined(": ", "Registered", identity.Particulars(r))
 }
 
-// unfinished gives what care from another system says of itself, unless that is simply that it was given.
-func unfinished(r *record.Record) string {
-	if status := r.Field("status"); status != "completed" && r.Field("resourceType") != "" {
-		return status
-	}
-	return ""
-}
-
 // ProcedureOf is what an operation was, in the app's field or in FHIR's.
 func ProcedureOf(r *record.Record) string {
-	return cmp.Or(r.Field("procedure"), conceptText(r.Get("code")))
+	return cmp.Or(r.Field("procedure"), record.ConceptText(r.Get("code")))
 }
 
 func describeSurgery(r *record.Record) string {
@@ -88,7 +80,7 @@ func describeSurgery(r *record.Record) string {
 		title = "Surgery addendum"
 	}
 	return words.Joined(": ", title, words.Joined("; ",
-		words.Joined(" ", ProcedureOf(r), words.Bracketed(r.Field("side")), words.Bracketed(unfinished(r))),
+		words.Joined(" ", ProcedureOf(r), words.Bracketed(r.Field("side")), words.Bracketed(r.Unfinished())),
 		words.Labelled("for", r.Field("indication")),
 		r.Period(),
 		words.Labelled("findings:", r.Field("findings")),

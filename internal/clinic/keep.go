@@ -26,12 +26,9 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		if record.Observation(e.Kind) {
 			observations++
 		}
-		keep[i] = !record.Observation(e.Kind) || observations <= recent || e.Position.Seq == 0
+		keep[i] = !record.Observation(e.Kind) || observations <= recent
 	}
-	var first record.Openers
-	for i := range history {
-		keep[i] = first.Has(i, &history[i]) || keep[i]
-	}
+	keepEvidence(history, keep)
 	if record.TypeOf(entity) != record.PatientType {
 		return slices.Repeat([]bool{true}, len(history))
 	}
@@ -44,6 +41,16 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		abridge.KeepAfterTies(history, keep)
 	}
 	return keep
+}
+
+// keepEvidence marks the entries that are needed whatever their kind: a chart's first, those with no stamp, and those that
+// show another's clock to be wrong.
+func keepEvidence(history []event.Entry, keep []bool) {
+	var first record.Openers
+	for i := range history {
+		keep[i] = first.Has(i, &history[i]) || keep[i] || history[i].Position.Seq == 0
+	}
+	record.KeepClockWitnesses(history, keep)
 }
 
 // keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs.
@@ -147,11 +154,11 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 	}
 	whole := alone(entity, history)
 	finished := finishedDrugs(whole)
-	thinned := slices.Clone(keep)
+	thinned := make([]bool, len(history))
+	keepEvidence(history, thinned)
 	var kept []event.Entry
-	var first record.Openers
 	for i := range history {
-		thinned[i] = first.Has(i, &history[i]) || keep[i] && (history[i].Position.Seq == 0 || !finished[history[i].ID])
+		thinned[i] = thinned[i] || keep[i] && !finished[history[i].ID]
 		if thinned[i] {
 			kept = append(kept, history[i])
 		}

@@ -22,9 +22,9 @@ func describeOther(r *record.Record) string {
 	gist := r.Field(gistFields...)
 	switch {
 	case r.Field("resourceType") != "":
-		parts := []string{words.Joined(" ", cmp.Or(gist, conceptText(r.Get("code"))), fhirValue(gjson.ParseBytes(r.Body)))}
+		parts := []string{words.Joined(" ", cmp.Or(gist, record.ConceptText(r.Get("code"))), fhirValue(gjson.ParseBytes(r.Body)))}
 		for _, component := range record.Head(r.Get("component").Array(), mostFieldsSaid) {
-			parts = append(parts, words.Joined(" ", conceptText(component.Get("code")), fhirValue(component)))
+			parts = append(parts, words.Joined(" ", record.ConceptText(component.Get("code")), fhirValue(component)))
 		}
 		gist = words.Joined(", ", append(parts, r.Field("conclusion"))...)
 	case r.Field("picture") == "": // a photo's other fields only say where its picture is
@@ -58,10 +58,5 @@ func otherFields(r *record.Record, gist string) string {
 func fhirValue(v gjson.Result) string {
 	text := func(path string) string { return record.Text(v.Get(path)) }
 	quantity := words.Joined(" ", text("valueQuantity.comparator")+text("valueQuantity.value"), text("valueQuantity.unit"))
-	return cmp.Or(quantity, conceptText(v.Get("valueCodeableConcept")), text("valueString"), text("valueInteger"), text("valueBoolean"))
-}
-
-// conceptText puts a CodeableConcept in words. One that has only a code is shown by that, which someone can look up.
-func conceptText(v gjson.Result) string {
-	return cmp.Or(record.Text(v), record.Text(v.Get("coding.0.display")), record.Text(v.Get("coding.0.code")))
+	return cmp.Or(quantity, record.ConceptText(v.Get("valueCodeableConcept")), text("valueString"), text("valueInteger"), text("valueBoolean"))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
@@ -16,11 +17,14 @@ import (
 // eachDrawnChart visits the full chart under each wristband of many drawn histories.
 func eachDrawnChart(t *testing.T, visit func(what string, s *clinictest.Story, at clinic.Site, p *clinic.Patient)) {
 	seeds := []uint64{3606, 8014} // which once failed
-	for seed := range uint64(1500) {
+	for seed := range uint64(3000) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		s, ward := clinictest.Draw(seed)
+		if seed >= 1500 && seed < 3000 {
+			jumpAClock(s, seed)
+		}
 		at := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
 		for _, key := range ward.Keys {
 			p, err := at.Patient(key)
@@ -108,5 +112,20 @@ func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
 	})
 	if !t.Failed() && (dead < 100 || returned < 100) {
 		t.Errorf("only %d deaths and %d returns were drawn", dead, returned)
+	}
+}
+
+// jumpAClock has one phone write with no server, and with a clock that it cannot vouch for.
+func jumpAClock(s *clinictest.Story, seed uint64) {
+	jump := []time.Duration{0, 3 * time.Hour, -3 * time.Hour}[seed%3]
+	flags := event.NoServer | event.ClockUnchecked
+	if jump < 0 {
+		flags |= event.ClockSetBack
+	}
+	for i := range s.Entries {
+		if e := &s.Entries[i]; e.ID.Phone == 1 {
+			e.Time += jump.Milliseconds()
+			e.Fields = e.Fields.WithCircumstances(flags)
+		}
 	}
 }

@@ -22,14 +22,14 @@ func (a *abridger) dropBeforeDischarge(entries []event.Entry) []event.Entry {
 	discharge.Zone = a.zone
 	left := discharge.CareTime()
 	a.checkClocks(entries)
-	if len(a.wrong) > 0 {
+	if len(a.wrong) > 0 || discharge.Misdated() {
 		return entries
 	}
 	kept := 0
 	for i := range entries {
 		e := &entries[i]
 		routine := record.Observation(e.Kind) || record.KindOf(e.Kind) == record.KindDose
-		if !a.sieved.Has(i, e) && routine && i < end && e.Time <= left {
+		if !a.sieved.Has(i, e) && routine && i < end && e.Time <= left && !e.Fields.WrittenWhile(event.ClockSetBack) {
 			a.omit(e)
 			a.assumedLeft = true
 		} else {

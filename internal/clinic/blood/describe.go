@@ -27,14 +27,11 @@ func describeTransfusion(r *record.Record) string {
 	if r.NotDone() {
 		verb = "Not transfused:"
 	}
-	var fhirStatus, emergency string
-	if status := r.Field("status"); status != "completed" && r.Field("resourceType") != "" {
-		fhirStatus = status
-	}
+	var emergency string
 	if r.Field("emergency") == "true" {
 		emergency = "emergency release"
 	}
 	units := words.Labelled("unit", words.Joined(" and ", r.Units()...))
-	given := words.Joined(" ", verb, units, words.Labelled("into", r.Key(record.PatientType)), words.Bracketed(fhirStatus))
+	given := words.Joined(" ", verb, units, words.Labelled("into", r.Key(record.PatientType)), words.Bracketed(r.Unfinished()))
 	return words.Joined(", ", given, words.Around("", r.Field("volume_ml"), " ml"), emergency, words.Labelled("reaction:", r.Field("reaction")))
 }

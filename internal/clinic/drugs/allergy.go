@@ -80,7 +80,7 @@ func AllergyStatus(r *record.Record) (clinical, verification string) {
 				return coding.Get("code").Str
 			}
 		}
-		return strings.ToLower(conceptText(r.Get(field)))
+		return strings.ToLower(record.ConceptText(r.Get(field)))
 	}
 	return code("clinicalStatus", "active", "inactive", "resolved"),
 		code("verificationStatus", "unconfirmed", "confirmed", "refuted", "entered-in-error")

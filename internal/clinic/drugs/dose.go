@@ -64,13 +64,13 @@ func DoseInWords(r *record.Record) string {
 // DescribeDose puts a dose's record in one line.
 func DescribeDose(r *record.Record) string {
 	title, remark := "Given", ""
-	switch status := r.Field("status"); {
+	switch {
 	case r.EnteredInError():
 		title = "Entered in error"
 	case !Given(r):
 		title, remark = "Not given", r.Field("reason")
-	case status != "completed" && r.Field("resourceType") != "":
-		remark = status
+	default:
+		remark = r.Unfinished()
 	}
 	return words.Joined(": ", title, words.Joined(" ", DoseInWords(r), words.Bracketed(remark)))
 }

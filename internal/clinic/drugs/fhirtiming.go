@@ -30,7 +30,7 @@ func (p *Prescription) readDosages(r *record.Record) {
 		return
 	}
 	p.UnreadEvery = words.Joined("; ", eachDosage(r, func(d gjson.Result) string {
-		timing := cmp.Or(record.AsWritten(d.Get("timing.repeat")), conceptText(d.Get("timing.code")), record.AsWritten(d.Get("timing.event")))
+		timing := cmp.Or(record.AsWritten(d.Get("timing.repeat")), record.ConceptText(d.Get("timing.code")), record.AsWritten(d.Get("timing.event")))
 		return cmp.Or(words.Joined(" ", timing, asNeededInWords(d), words.Labelled("at most", record.AsWritten(d.Get("maxDosePerPeriod")))),
 			record.AsWritten(d.Get("text")), "no timing")
 	})...)
@@ -41,7 +41,7 @@ func (p *Prescription) readDosage(d gjson.Result) bool {
 	asNeeded := asNeededInWords(d) != ""
 	if asNeeded {
 		p.Shape = AsNeeded
-		p.Indication = conceptText(d.Get("asNeededCodeableConcept"))
+		p.Indication = record.ConceptText(d.Get("asNeededCodeableConcept"))
 	}
 	if most := d.Get("maxDosePerPeriod"); most.Exists() {
 		period := most.Get("denominator")
@@ -82,7 +82,7 @@ func hasOnly(object gjson.Result, fields ...string) bool {
 }
 
 func asNeededInWords(d gjson.Result) string {
-	if reason := conceptText(d.Get("asNeededCodeableConcept")); reason != "" || d.Get("asNeededBoolean").Bool() {
+	if reason := record.ConceptText(d.Get("asNeededCodeableConcept")); reason != "" || d.Get("asNeededBoolean").Bool() {
 		return words.Joined(" ", "as needed", words.Labelled("for", reason))
 	}
 	return ""

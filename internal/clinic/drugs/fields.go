@@ -22,7 +22,7 @@ func DrugOf(r *record.Record) string {
 	reference := r.Field("medicationReference.reference")
 	for _, resource := range r.Get("contained").Array() {
 		if "#"+resource.Get("id").Str == reference {
-			return cmp.Or(conceptText(resource.Get("code")), reference)
+			return cmp.Or(record.ConceptText(resource.Get("code")), reference)
 		}
 	}
 	return cmp.Or(reference, r.Field("medicationCodeableConcept.coding.0.code")) // which someone can look up
@@ -72,7 +72,7 @@ func RouteOf(r *record.Record) string {
 		return route
 	}
 	routes := slices.Compact(eachDosage(r, func(d gjson.Result) string {
-		written := conceptText(d.Get("route"))
+		written := record.ConceptText(d.Get("route"))
 		if code, detail := parseRoute(written + " " + d.Get("route.coding.0.code").Str); code != "" && detail == "" {
 			return code
 		}
@@ -110,11 +110,6 @@ func eachDosage(r *record.Record, read func(gjson.Result) string) (all []string)
 		all = append(all, read(dosage))
 	}
 	return all
-}
-
-// conceptText puts a CodeableConcept in words, or gives its code if it has no words.
-func conceptText(v gjson.Result) string {
-	return cmp.Or(record.Text(v), record.Text(v.Get("coding.0.display")), record.Text(v.Get("coding.0.code")))
 }
 
 func quantity(v gjson.Result) string {

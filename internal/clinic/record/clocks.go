@@ -60,6 +60,21 @@ func (c *ClockCheck) Add(e *event.Entry, wrong func(event.ID)) {
 	}
 }
 
+// KeepClockWitnesses marks the entries of a chain that show another's clock to be wrong. Without them it would read otherwise.
+func KeepClockWitnesses(history []event.Entry, keep []bool) {
+	var check ClockCheck
+	witnesses := map[*event.Entry]bool{}
+	for i := range history {
+		check.Add(&history[i], func(wrong event.ID) {
+			witnesses[check.first], witnesses[check.last] = true, true
+			keep[i] = keep[i] || wrong != history[i].ID
+		})
+	}
+	for i := range history {
+		keep[i] = keep[i] || witnesses[&history[i]]
+	}
+}
+
 func datedBefore(e, agreed *event.Entry) bool {
 	return agreed != nil && e.Time < agreed.Time-lateAfter.Milliseconds() && e.Saw(agreed)
 }
@@ -89,7 +104,7 @@ func (r *Record) DatedAhead() bool { return r.At() > r.writtenBy()+OnTime.Millis
 
 // writtenBy is the latest time at which the record is known to have been written.
 func (r *Record) writtenBy() int64 {
-	if r.MayBeSlow() {
+	if r.ClockJumped() {
 		return max(r.Written(), r.Entry.Stamped*1000)
 	}
 	return r.Time
@@ -109,12 +124,10 @@ const (
 // SlowToArrive reports whether the record took so long to reach a server that others may have acted without it.
 func (r *Record) SlowToArrive() bool { return r.Entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
 
-// MayBeSlow reports whether there is evidence against the author's clock: its phone saw it go back, or its stamp shows it wrong.
-func (r *Record) MayBeSlow() bool {
-	return r.Entry.Fields.WrittenWhile(event.ClockSetBack) || r.clockWasWrong()
+// ClockJumped reports whether there is evidence against the author's clock: its phone saw it go back, or its stamp shows it wrong.
+func (r *Record) ClockJumped() bool {
+	return r.Entry.Fields.WrittenWhile(event.ClockSetBack) || r.WrongClock || r.farFromStamp()
 }
-
-func (r *Record) clockWasWrong() bool { return r.WrongClock || r.farFromStamp() }
 
 // farFromStamp reports whether the record is dated after its stamp, or longer before it than any outage lasts.
 func (r *Record) farFromStamp() bool {
@@ -130,7 +143,7 @@ func (r *Record) Untimed() bool {
 }
 
 // Misdated reports whether only a plainly wrong clock dates the record.
-func (r *Record) Misdated() bool { return r.clockWasWrong() && r.Untimed() }
+func (r *Record) Misdated() bool { return r.ClockJumped() && r.Untimed() }
 
 // UncheckedTime reports whether only a clock that may have been wrong dates the record. If its phone raised no doubt
 // and its clock has been shown wrong, its stamp dates it instead.
@@ -146,7 +159,7 @@ func (k Knowledge) MayBeLater(r, other *Record) bool {
 	case !unbounded && !other.UncheckedTime():
 		return false
 	case k.WroteAfter(other, r):
-		return other.DoneEarlier() && r.MayBeSlow()
+		return other.DoneEarlier() && r.ClockJumped()
 	}
 	return true
 }

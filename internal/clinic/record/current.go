@@ -158,7 +158,7 @@ func (r *Record) DoneEarlier() bool {
 		return false
 	}
 	margin := AtTheTime.Milliseconds()
-	slowClock := at >= r.Time+margin && r.MayBeSlow() && (r.Position.Seq == 0 || at <= r.writtenBy()-margin)
+	slowClock := at >= r.Time+margin && r.ClockJumped() && (r.Position.Seq == 0 || at <= r.writtenBy()-margin)
 	return at <= r.Time-margin || slowClock
 }
 

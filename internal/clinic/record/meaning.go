@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -68,3 +69,16 @@ func (r *Record) Stops() bool { return r.Kind == KindOrder && r.Field("stop") !=
 
 // Carer is who was using the phone when a record was written on it, if the record says.
 func (r *Record) Carer() string { return r.Field("recorder", "by") }
+
+// Unfinished gives what a FHIR resource says of its care, unless that is simply that it was completed.
+func (r *Record) Unfinished() string {
+	if status := r.Field("status"); status != "completed" && r.Field("resourceType") != "" {
+		return status
+	}
+	return ""
+}
+
+// ConceptText puts a FHIR CodeableConcept in words. One that has only a code is shown by that, which someone can look up.
+func ConceptText(v gjson.Result) string {
+	return cmp.Or(Text(v), Text(v.Get("coding.0.display")), Text(v.Get("coding.0.code")))
+}

@@ -28,7 +28,7 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 			if periodOf[i] > periodOf[d] {
 				return c.mayBeUnseenAfter(c.history[d], r)
 			}
-			return c.mayBeUnseenAfter(r, c.history[d]) || c.history[d] == stay.Discharge && c.datedBeforeStay(r, stay)
+			return c.mayBeUnseenAfter(r, c.history[d])
 		})
 		if found < 0 || !r.Stands() || !showsPresence(r) && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
 			continue
@@ -40,11 +40,4 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 			last.mayBePaperwork = true
 		}
 	}
-}
-
-// datedBeforeStay reports whether a phone's clock dates a record long before its stay began, and the stay's discharge was
-// written without it. That clock may have been slow, even if its phone did not notice.
-func (c *Chart) datedBeforeStay(r *record.Record, s *Stay) bool {
-	tooEarly := len(s.arrivals) > 0 && r.Time < s.arrivals[0].CareTime()-atTheDoor.Milliseconds()
-	return tooEarly && r.Untimed() && !r.ByOutsider() && !s.Discharge.ByOutsider() && c.Unaware(r, s.Discharge)
 }

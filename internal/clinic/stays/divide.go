@@ -177,19 +177,11 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
 	next := arrivals[0]
 	atOneSitting := next == named && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
-	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (atOneSitting && !c.caredBetween(previous, discharge, next) || previous == nil && c.opensChart(next)) {
+	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (atOneSitting || previous == nil && c.opensChart(next)) {
 		c.typedUp[discharge] = true
 		return 1
 	}
 	return ended
-}
-
-// caredBetween reports whether a discharge may end a stay that nobody registered: one whose care was given since any previous
-// discharge, and typed before the next arrival.
-func (c *Chart) caredBetween(previous, discharge, arrival *record.Record) bool {
-	return slices.ContainsFunc(record.Tail(c.history, record.Reach(len(c.history))), func(r *record.Record) bool {
-		return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) && !c.after(r, discharge) && (previous == nil || c.after(r, previous))
-	})
 }
 
 // opensChart reports whether an arrival was typed before any care.

@@ -71,7 +71,7 @@ func (c *Chart) RaisePlans(in *record.Inbox, say func(*record.Record) string) {
 		if done := r.Kind == record.KindMove && moved != nil && c.knew(moved, r); isPlan(r) && !done {
 			in.Raise(record.AlertPlanned, "This is dated ahead, so it is only a plan", record.History{r}, say)
 		}
-		if r.Kind == record.KindDischarge && isPlan(r) && r.MayBeSlow() {
+		if r.Kind == record.KindDischarge && isPlan(r) && r.ClockJumped() {
 			in.Raise(record.AlertStay, "This patient may have left already, since the phone's clock may have been slow", record.History{r}, say)
 		}
 	}

@@ -2,7 +2,6 @@ package truth
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -144,16 +143,14 @@ func TestFourHoursWithNoServerRaiseFewAlertsAndStoreLittleMore(t *testing.T) {
 
 // BenchmarkLongOutage gives both figures for a site of 180 phones.
 func BenchmarkLongOutage(b *testing.B) {
-	for _, hours := range []int{4, 24} {
-		for name, flags := range clockStates {
-			b.Run(fmt.Sprint(hours, "h/", name), func(b *testing.B) {
-				for b.Loop() {
-					o := playLongOutage(workload.Params{Seed: 7, Events: 400_000, HistoryHours: 24, Phones: 180, Wards: 6}, time.Duration(hours)*time.Hour, flags)
-					alerted, patients, kinds := o.needless()
-					b.Logf("%d of %d patients have a needless alert: %v", alerted, patients, kinds)
-					b.ReportMetric(100*o.fieldsShare(), "%added")
-				}
-			})
-		}
+	for name, flags := range clockStates {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				o := playLongOutage(workload.Params{Seed: 7, Events: 400_000, HistoryHours: 24, Phones: 180, Wards: 6}, 4*time.Hour, flags)
+				alerted, patients, kinds := o.needless()
+				b.Logf("%d of %d patients have a needless alert: %v", alerted, patients, kinds)
+				b.ReportMetric(100*o.fieldsShare(), "%added")
+			}
+		})
 	}
 }
