@@ -33,11 +33,13 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 		if found < 0 || !r.Stands() || !showsPresence(r) && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
 			continue
 		}
-		stay.Doubtful = append(stay.Doubtful, r)
+		if !isVitals(r) { // see thinVitals
+			stay.Doubtful = append(stay.Doubtful, r)
+		}
 		discharge := c.history[discharges[found]]
 		if c.Death == nil && left != nil && (left == discharge || !c.surelyAfter(left, r) || !c.surelyAfter(left, discharge)) {
 			last.unfiled = append(last.unfiled, r)
-			last.mayBePaperwork = true
+			last.mayBePaperwork = last.mayBePaperwork || !isVitals(r)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package truth
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -28,6 +29,21 @@ type Outage struct {
 	Jump time.Duration
 	// Asleep has the phones sleep between turns with their monotonic clocks stopped, so that none can vouch for its time.
 	Asleep bool
+	Reach  Reach
+}
+
+// A Reach says which phones can pass records to each other in an outage.
+type Reach int
+
+// The reaches.
+const (
+	Alone    Reach = iota // no phone reaches a hub
+	Together              // every phone does
+	Split                 // two groups each have a hub, and meet half way through
+)
+
+func (c Conditions) hasHubs() bool {
+	return slices.ContainsFunc(c.Outages, func(o Outage) bool { return o.Reach != Alone })
 }
 
 // ConditionsOf draws those of a story's site. A third of sites have no outage.
@@ -57,6 +73,11 @@ func ConditionsOf(seed uint64) (c Conditions) {
 	c.keys = byte(r.Uint32())
 	for i := range c.Outages {
 		c.Outages[i].Asleep = r.IntN(3) == 0
+	}
+	for i, o := range c.Outages {
+		if o.ServerDown {
+			c.Outages[i].Reach = pick(r, Alone, Alone, Together, Split)
+		}
 	}
 	return c
 }

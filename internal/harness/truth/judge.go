@@ -119,7 +119,11 @@ func (g *game) judgeInOutage(p *playing, boards map[string]board) {
 			}
 			c := g.open(name, all.band)
 			hearing{g, p, appChart, string(name), all}.weigh("lacks nothing", !c.Complete, false, true, false)
-			for _, known := range factsOf(p.among(c)) {
+			shown := p.among(c)
+			if g.inReach && all.inCare() { // it has no excuse for lacking a colleague's record
+				shown = p.recorded
+			}
+			for _, known := range factsOf(shown) {
 				if known.band == all.band {
 					hearing{g, p, appChart, string(name) + ", with no server,", known}.chart(c, all)
 					hearing{g, p, appBoard, string(name) + ", with no server,", known}.presence(name.ward(), boards[string(name)], c.row)

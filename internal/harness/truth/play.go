@@ -67,6 +67,7 @@ type Options struct {
 	// Log, if set, is told of each write and outage.
 	Log   io.Writer
 	fault fault
+	alone bool // no phone reaches a hub, whatever was drawn
 }
 
 // A fault is planted by tests. It changes what is written, or what one of the views answers.
@@ -123,6 +124,11 @@ func Play(t *testing.T, stories []Story, options Options) Verdict {
 		g.stories = append(g.stories, &playing{Story: s, waiting: slices.Clone(s.Acts), ids: map[int]event.ID{}, written: map[int]write{}})
 	}
 	conditions := ConditionsOf(stories[0].Seed)
+	if options.alone {
+		for i := range conditions.Outages {
+			conditions.Outages[i].Reach = Alone
+		}
+	}
 	warmCodec()
 	synctest.Test(t, func(*testing.T) {
 		g.site = newSite(conditions)
@@ -161,6 +167,12 @@ func (g *game) playTurn(conditions Conditions) {
 		case o.Until:
 			g.logf("the outage ends")
 			g.end(o)
+		case (o.From + o.Until) / 2:
+			if o.Reach == Split {
+				g.logf("the two groups meet")
+				g.air.regroup(nil)
+				g.inReach = true
+			}
 		}
 		judged = judged || g.turn == o.Until-1
 	}

@@ -24,6 +24,8 @@ type site struct {
 	host    *memoryHost
 	api     http.Handler // nil while the server is down
 	devices map[Writer]*device
+	air     air
+	inReach bool // there is no server, and every phone can reach every other
 	// skipped is the time between turns, in which nothing runs. It moves the calendar, and no timeout.
 	skipped atomic.Int64
 	system  clock.Source
@@ -44,6 +46,12 @@ func newSite(c Conditions) *site {
 	s := &site{system: clock.System(), devices: map[Writer]*device{}}
 	s.host = newMemoryHost(s.now, rand.NewChaCha8([32]byte{c.keys}))
 	s.api = api.Reads(s.host, slog.New(slog.DiscardHandler))
+	if c.hasHubs() {
+		for _, name := range hubNames {
+			s.startHub(name)
+			s.settle()
+		}
+	}
 	for _, name := range phones {
 		d := &device{}
 		if name == c.WrongClock {
@@ -74,7 +82,7 @@ func (s *site) enrol(name Writer, d *device) {
 		return now
 	}
 	d.App = must(app.Open(app.Config{
-		Store: records, Cache: memstore.New(), Dial: s.host.dialer(name), Origin: address, Zone: "UTC", Clock: ownClock,
+		Store: records, Cache: memstore.New(), Dial: s.host.dialer(name), DialHub: s.air.dialer(name), Origin: address, Zone: "UTC", Clock: ownClock,
 	}))
 	s.devices[name] = d
 }
@@ -83,6 +91,10 @@ func (s *site) close() {
 	for name, d := range s.devices {
 		s.host.cut(name, true)
 		d.Close()
+	}
+	for i, hub := range s.air.hubs {
+		s.host.cut(hubNames[i], true)
+		hub.Close()
 	}
 	time.Sleep(time.Minute) // for goroutines that wait on a timer
 }
@@ -150,6 +162,11 @@ func (s *site) get(path string) []byte {
 }
 
 func (s *site) begin(o Outage) {
+	s.air.regroup(o.groups())
+	s.inReach = o.Reach == Together
+	for _, name := range hubNames {
+		s.host.cut(name, o.ServerDown)
+	}
 	for _, name := range o.Phones {
 		s.host.cut(name, true)
 		s.devices[name].cutOff = true
@@ -175,6 +192,7 @@ func (s *site) end(o Outage) {
 		s.host.start(o.Replaced)
 		s.api = api.Reads(s.host, slog.New(slog.DiscardHandler))
 	}
+	s.inReach = false
 	for _, name := range o.Phones {
 		const secondsToRedial = 8
 		s.host.cut(name, false)
@@ -184,5 +202,9 @@ func (s *site) end(o Outage) {
 			s.pass(time.Second)
 		}
 	}
+	for _, name := range hubNames {
+		s.host.cut(name, false)
+	}
+	s.air.regroup(nil)
 	s.settle()
 }

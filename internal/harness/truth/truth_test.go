@@ -29,7 +29,11 @@ func TestStoriesThatOnceFailed(t *testing.T) {
 	for _, name := range must(filepath.Glob("testdata/*.json")) {
 		t.Run(filepath.Base(name), func(t *testing.T) {
 			t.Parallel()
-			verdict := Play(t, []Story{decode[Story](must(os.ReadFile(name)))}, Options{})
+			story := decode[Story](must(os.ReadFile(name)))
+			verdict := Play(t, []Story{story}, Options{})
+			if ConditionsOf(story.Seed).hasHubs() {
+				verdict.Add(Play(t, []Story{story}, Options{alone: true}))
+			}
 			if len(verdict.Findings) > 0 || verdict.Answers == 0 {
 				t.Errorf("of %d answers, these are wrong: %v", verdict.Answers, verdict.Findings)
 			}
