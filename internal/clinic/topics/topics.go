@@ -66,7 +66,7 @@ func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 	}
 	topics := []post.Topic{otherCare(patient)}
 	switch kind {
-	case record.KindRegister, record.KindDischarge, record.KindMerge, record.KindSplit:
+	case record.KindRegister, record.KindDischarge, record.KindMerge, record.KindSplit, record.KindCorrection, record.KindFiling, record.KindTriage:
 		topics = append(topics, Patients)
 	}
 	if kind == record.KindRegister || kind == record.KindMove {

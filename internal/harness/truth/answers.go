@@ -81,7 +81,7 @@ func decode[T any](answer []byte) (v T) {
 	return v
 }
 
-// open gives a chart as a phone shows it, once the server has had a moment to complete it.
+// open gives a chart as a phone shows it, once the server or a hub has had a moment to complete it.
 func (g *game) open(name Writer, band string) chart {
 	d := g.devices[name]
 	read := func() chart {
@@ -90,6 +90,11 @@ func (g *game) open(name Writer, band string) chart {
 	c := read()
 	if !c.Complete && !d.cutOff {
 		synctest.Wait()
+		c = read()
+	}
+	if d.cutOff && len(g.air.hubs) > 0 {
+		d.work() // which asks the hub for the chart
+		d.work() // and files its answer
 		c = read()
 	}
 	return c
