@@ -9,7 +9,7 @@ import (
 
 // Plan decides what a syncing phone is to keep from now on, and enters that in the books and in the tally at once.
 // The plan is empty for a client that nothing rests on.
-func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *custody.RunningTally) custody.Plan {
+func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *custody.RunningTally, site custody.Site) custody.Plan {
 	a := s.accounts
 	h := c.Client
 	if !a.ReliedOn(h) || a.clients.NoCustody {
@@ -23,7 +23,7 @@ func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *custod
 		KeepAll: appetite.KeepAll,
 		Lean:    h.Slow(),
 		Partial: len(phone.otherShares) > 0,
-		Site:    a.Site(),
+		Site:    site,
 	})
 	var spareLarge event.Spans
 	if len(s.large.Positions()) > 0 {

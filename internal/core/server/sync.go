@@ -25,10 +25,11 @@ func (o syncHost) SendCounts(c *session, indexed event.Spans, room int64) {
 	}
 }
 
+func (o syncHost) Standing() string { return string(o.s.stateNow()) }
+
 func (o syncHost) End(c *session, last *wire.Synced) {
 	s := o.s
 	s.upkeep.syncer.Ending(c, last.AsOf)
-	last.Standing = string(s.stateNow())
 	last.Checkpoint = s.checkpoints.Give(c.Client)
 	s.air.lanes.Add(c, delivery.Routine, delivery.Ready(last))
 	s.directory.publisher.Offer(c, s.now.Mono)

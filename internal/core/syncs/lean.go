@@ -27,11 +27,8 @@ type timedSync struct {
 	plan     custody.Plan
 }
 
-// rushed reports whether writes are coming fast enough to fill a page within two syncs, at a site with shares.
+// rushed reports whether writes are coming fast enough to fill a page within two syncs.
 func (s *Syncer) rushed(pages custody.Pages) bool {
-	if s.NoCustody || !s.Accounts.Site().Codes() {
-		return false
-	}
 	filling := s.History.Filling()
 	items := s.History.Runs.InPage(filling)
 	if len(items) == 0 {

@@ -18,12 +18,12 @@ const readableFor = 24 * time.Hour
 
 // windowOf is the first of the pages that a phone is to keep readable. Unless it has a rule of its own, that is the
 // last day, within a part of its room. Without shares there is no window, since old pages have no other form.
-func (s *Syncer) windowOf(h *clients.Client, a *wire.Appetite, pages custody.Pages) (first int) {
+func (s *Syncer) windowOf(h *clients.Client, a *wire.Appetite, pages custody.Pages, site custody.Site) (first int) {
 	ownRule := a.MaxAge != 0
 	age := a.MaxAge
 	room := a.Room
 	if !ownRule {
-		if a.Scoped || a.KeepAll || h.Mirror != nil || s.NoCustody || !s.Accounts.Site().Codes() {
+		if a.Scoped || a.KeepAll || h.Mirror != nil || s.NoCustody || !site.Codes() {
 			return 0
 		}
 		age = int64(readableFor / time.Second)

@@ -18,7 +18,7 @@ func (s *Syncer) plan(r *round, c *clients.Session) {
 	p := s.phones.Of(h)
 	appetite := s.sessions.Of(c).appetite
 	pages := r.tally.Pages()
-	window := s.windowOf(h, appetite, pages)
+	window := s.windowOf(h, appetite, pages, r.site)
 	if s.begun(c) {
 		plan := p.timed.plan
 		p.timed = timedSync{}
@@ -27,11 +27,11 @@ func (s *Syncer) plan(r *round, c *clients.Session) {
 		s.finish(r, c, plan, window, lean)
 		return
 	}
-	plan := s.Shares.Plan(c, appetite, r.tally)
+	plan := s.Shares.Plan(c, appetite, r.tally, r.site)
 	if m := s.Shares.Announce(h, plan, r.tally.Tally, window); m != nil {
 		s.Host.Send(c, m)
 	}
-	if h.Mirror == nil && s.rushed(pages) {
+	if h.Mirror == nil && !s.NoCustody && r.site.Codes() && s.rushed(pages) {
 		p.timed = timedSync{appetite: appetite, plan: plan}
 		s.timeLink(r, c, plan)
 		return
@@ -76,7 +76,7 @@ func (s *Syncer) finish(r *round, c *clients.Session, plan custody.Plan, window 
 	s.Shares.Send(c, plan.Gifts)
 	s.Shares.AskSample(c, pages)
 	s.Host.SendCounts(c, h.Holdings.Index.Union(tail), asked.appetite.CountRoom)
-	s.Host.End(c, &wire.Synced{AsOf: asOf, Lean: lean, More: plan.More})
+	s.Host.End(c, &wire.Synced{Standing: r.standing, AsOf: asOf, Lean: lean, More: plan.More})
 	asked.appetite = nil
 }
 

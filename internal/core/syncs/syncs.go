@@ -34,6 +34,8 @@ const (
 	maxSyncing = 48
 	// Syncs wait this long for pages that are about to be made, which are smaller than their entries sent any other way.
 	compactPatience = 20 * time.Second
+	// Taking stock for a round of syncs visits every phone, so rounds are this far apart for each hundred of them.
+	roundPause = 3 * time.Millisecond
 )
 
 // A Host is what a Syncer needs of its server.
@@ -42,7 +44,9 @@ type Host interface {
 	Send(c *clients.Session, plan *wire.Plan)
 	// SendCounts queues the directory's counts that a client lacks and has room for, given the index that it will have.
 	SendCounts(c *clients.Session, indexed event.Spans, room int64)
-	// End adds the site's standing to the last message of a sync, and queues that in the routine lane.
+	// Standing is what the server now says of the site.
+	Standing() string
+	// End adds any checkpoint to the last message of a sync, and queues that in the routine lane.
 	End(c *clients.Session, last *wire.Synced)
 }
 
@@ -69,6 +73,7 @@ type Syncer struct {
 	phonesWaiting  clients.Queue
 	mirrorsWaiting clients.Queue
 	unhinderedAt   time.Duration // when syncs last had no page to wait for
+	stockedAt      time.Duration // when a round last took stock
 
 	sections   delivery.Sources // of the page that is being filled
 	tailCopied int64            // when a phone last got that page, in Unix milliseconds
@@ -128,13 +133,15 @@ func (s *Syncer) Ask(c *clients.Session, appetite *wire.Appetite) {
 	}
 }
 
-// A round is one call of Serve. Its catalogue is made for the first sync that needs it, and shared by the rest.
+// A round is one call of Serve. It takes stock of the site for the first sync that needs that, and the rest share it.
 type round struct {
 	rebuilding bool
 	awaited    []event.Span // the pages that are about to be made
 
-	tally *custody.RunningTally
-	loose event.Spans
+	site     custody.Site
+	standing string
+	tally    *custody.RunningTally
+	loose    event.Spans
 	// unpaged is the large bodies that no page names, and that are not loose. Sealing makes no part of such bodies alone,
 	// and a page may have been sealed before one came.
 	unpaged event.Spans
@@ -145,6 +152,9 @@ func (s *Syncer) Serve(rebuilding func() bool) {
 	now := s.Clock.Now.Mono
 	if len(s.phonesWaiting)+len(s.mirrorsWaiting) == 0 {
 		s.unhinderedAt = now
+		return
+	}
+	if now-s.stockedAt < time.Duration(s.History.Roster.Size()/100)*roundPause {
 		return
 	}
 	r := &round{rebuilding: rebuilding()}
@@ -189,14 +199,21 @@ func (s *Syncer) serve(r *round, c *clients.Session) (done bool) {
 	asked := s.sessions.Of(c)
 	if asked.appetite != nil && !s.timing(c) && !s.awaitsAny(c.Client, r.awaited) {
 		if r.tally == nil {
-			pages, loose := s.Accounts.Catalogue()
-			r.tally = s.Accounts.Tally(pages)
-			r.loose = loose
-			r.unpaged = s.Large.Positions().Minus(pages.Spans()).Minus(loose)
+			s.takeStock(r)
 		}
 		s.plan(r, c)
 	}
 	return asked.appetite == nil
+}
+
+func (s *Syncer) takeStock(r *round) {
+	pages, loose := s.Accounts.Catalogue()
+	r.site = s.Accounts.Site()
+	r.standing = s.Host.Standing()
+	r.tally = s.Accounts.Tally(pages)
+	r.loose = loose
+	r.unpaged = s.Large.Positions().Minus(pages.Spans()).Minus(loose)
+	s.stockedAt = s.Clock.Now.Mono
 }
 
 // awaitsAny reports whether a sync would send any of some pages that are about to be made. With custody off a phone is

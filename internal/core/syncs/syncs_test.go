@@ -25,6 +25,7 @@ func (*recorder) Send(*clients.Session, *wire.Plan)               {}
 func (*recorder) SendCounts(*clients.Session, event.Spans, int64) {}
 
 func (r *recorder) End(*clients.Session, *wire.Synced) { r.ended++ }
+func (*recorder) Standing() string                     { return "" }
 func (*recorder) Listened() time.Duration              { return time.Hour }
 
 // newSyncer has one page of an earlier term, and one phone that has asked to sync.
