@@ -43,6 +43,9 @@ func (r *Replicator) CopiesDue(fetching bool) bool {
 	every := CopyEvery
 	if fetching {
 		every *= 2
+	} else if r.peak.on(r.now()) {
+		// A batch must carry the index of those that are unconfirmed, so rounds that overlapped would feed on a jam.
+		every = max(peakCopyEvery, r.confirmations.median)
 	}
 	return r.now()-r.copied >= every && len(r.unsafe)+len(r.unmirrored) > 0
 }

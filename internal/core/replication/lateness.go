@@ -73,6 +73,7 @@ func (r *Replicator) confirmCopies(c *clients.Session, kept event.Spans) {
 		b.entries = b.entries.Minus(kept)
 		if len(b.entries) == 0 && b.lane == delivery.Express {
 			r.confirmations.add(r.now() - b.left)
+			r.peak.quickest = min(r.peak.quickest, r.confirmations.median)
 		}
 	}
 }

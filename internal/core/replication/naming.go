@@ -138,6 +138,10 @@ func (r *Replicator) SpreadIndexes() {
 	if n.unnamed.Len() <= ManyUnnamed {
 		return
 	}
+	// At a peak, the copies bring the index soon enough.
+	if r.peak.on(r.now()) && r.now()-n.oldestSince < r.patience() && len(r.backlog) == 0 {
+		return
+	}
 	if r.now()-n.indexSentAt < sendIndexEvery && n.unnamed.Minus(n.indexSentTo).Len() <= ManyUnnamed {
 		return
 	}

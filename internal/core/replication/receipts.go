@@ -33,6 +33,7 @@ type Receipts struct {
 	debtors clients.Queue // the sessions that are owed receipts
 	carried time.Duration // when a receipt last went with a long index
 
+	unsafe clients.Queue // the sessions that may have writes which are not safe yet
 	untold clients.Queue // the sessions with writes that are safe
 	toldAt time.Duration // when those were last gone through, or zero if some word cannot wait
 }
@@ -41,6 +42,7 @@ type Receipts struct {
 type author struct {
 	owed      event.Spans // it has had no receipt for these
 	fresh     event.Spans // those of them that were first stamped from its own batches
+	ripe      event.Spans // those of them that have become safe meanwhile
 	owedSince time.Duration
 	retryAt   time.Duration // the receipt could not go, and is not looked at again before then
 
@@ -64,12 +66,15 @@ func (t *Receipts) Owe(c *clients.Session, placed, fresh event.Spans) {
 	// It has the receipts of its pending writes, and each new one would take a seal and part of a page's index.
 	a.owed = a.owed.Union(placed.Minus(a.pending))
 	t.debtors.Add(c)
+	t.unsafe.Add(c)
+	t.replicator.peak.noteBatch(t.replicator.now())
 }
 
 // Withdraw takes back the receipt that a session was to have for a position.
 func (t *Receipts) Withdraw(c *clients.Session, at event.Position) {
 	a := t.authors.Of(c)
 	a.owed = a.owed.Minus(event.Spans{at.Span()})
+	a.ripe = a.ripe.Intersect(a.owed)
 }
 
 // Owes reports whether a session is waiting for any receipt.
@@ -78,6 +83,7 @@ func (t *Receipts) Owes(c *clients.Session) bool { return len(t.authors.Of(c).ow
 // Declare takes a session's word, at the start of a term, on which of its writes are stamped and not yet safe.
 func (t *Receipts) Declare(c *clients.Session, stamped event.Spans) {
 	t.authors.Of(c).pending = stamped
+	t.unsafe.Add(c)
 	t.replicator.Await(stamped)
 }
 
@@ -106,10 +112,11 @@ func (t *Receipts) Pending(c *clients.Session) event.Spans { return t.authors.Of
 // Reset forgets a session's writes, at the end of its connection or of the term. Its next report declares them again.
 func (t *Receipts) Reset(c *clients.Session) { t.authors.Reset(c) }
 
-// Send sends each receipt that may go now. A site is calm if it is not rebuilding, and has phones enough for thick
-// shares. It is told which entries are large bodies.
-func (t *Receipts) Send(calm bool, large event.Spans) {
+// Send sends each receipt that may go now. A site is large if it has phones enough for thick shares.
+func (t *Receipts) Send(round Round, largeSite bool) {
 	r := t.replicator
+	calm := largeSite && !round.WasRebuilding
+	atPeak := r.peak.on(r.now()) && !round.WasRebuilding && !round.PhonesFull && !r.clients.NoCustody
 	pause := time.Duration(len(t.debtors)) * retryPause
 	crowded := r.transfers.Downloads(transfer.Prompt) > mostPaced
 	t.debtors.Serve(func(c *clients.Session) bool {
@@ -122,31 +129,50 @@ func (t *Receipts) Send(calm bool, large event.Spans) {
 		if len(due) == 0 {
 			return len(a.owed) == 0
 		}
+		if atPeak && t.awaitsCopies(a, round) {
+			return false
+		}
+		if atPeak && len(a.ripe) > 0 { // later writes wait for their own copies
+			due = due.Intersect(a.ripe.FromStart())
+			a.owedSince = r.now()
+		}
 		earlier := r.indexOwed(c, due)
 		if !t.mayCarry(c, earlier.Len(), crowded) {
 			return false
 		}
 		// While keepers name new entries soon enough by themselves, the author's word that it has the index can wait for
 		// its next message. That saves a turn on the air for each write.
-		keepersSuffice := calm && r.naming.unnamed.Len() <= ManyUnnamed/2
+		keepersSuffice := atPeak || calm && r.naming.unnamed.Len() <= ManyUnnamed/2
 		like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || keepersSuffice}
-		r.lanes.Add(c, delivery.Prompt, r.receipt(like, t.outlined(c, due, large), earlier))
+		r.lanes.Add(c, delivery.Prompt, r.receipt(like, t.outlined(c, due, round.Large), earlier))
 		t.noteSent(c, due, earlier)
 		return len(a.owed) == 0
 	})
 }
 
+// awaitsCopies reports whether all the writes that an author is owed a receipt for are about to be safe, and none is yet.
+func (t *Receipts) awaitsCopies(a *author, round Round) bool {
+	r := t.replicator
+	if len(a.ripe) > 0 || r.now()-a.owedSince > r.patience() {
+		return false
+	}
+	return round.withoutLarge(a.owed).Intersect(r.unsafe).Minus(r.backlog).Len() == a.owed.Len()
+}
+
 func (t *Receipts) noteSent(c *clients.Session, due, earlier event.Spans) {
 	r := t.replicator
 	a := t.authors.Of(c)
+	ripe := a.ripe.Intersect(due)
+	a.ripe = a.ripe.Minus(due)
+	a.safe = a.safe.Union(ripe)
 	t.flushSafe(c) // it shares the receipt's turn on the air
 	a.fresh = a.fresh.Minus(due)
 	a.owed = a.owed.Minus(due)
-	a.pending = a.pending.Union(due)
+	a.pending = a.pending.Union(due.Minus(ripe))
 	r.noteIndexSent(c, due.Union(earlier))
 	r.involve(c.Client)
-	if len(due.Minus(r.unsafe)) > 0 {
-		r.Await(due)
+	if len(due.Minus(ripe).Minus(r.unsafe)) > 0 {
+		r.Await(due.Minus(ripe))
 	}
 }
 

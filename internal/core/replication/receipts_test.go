@@ -11,7 +11,7 @@ import (
 func (c *crowd) expectOwed(after time.Duration, want int) {
 	c.t.Helper()
 	c.clock.Now.Mono += after
-	c.receipts.Send(false, nil)
+	c.receipts.Send(Round{}, false)
 	if len(c.receipts.debtors) != want {
 		c.t.Fatalf("%d phones are owed a receipt, not %d", len(c.receipts.debtors), want)
 	}
@@ -66,7 +66,7 @@ func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T
 	c := newCrowd(t, 3)
 	told := func(after time.Duration) int {
 		c.clock.Now.Mono += after
-		c.receipts.Send(false, nil)
+		c.receipts.Send(Round{}, false)
 		c.receipts.TellSafe(true)
 		return sent[*wire.Safe](c)
 	}

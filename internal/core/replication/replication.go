@@ -47,6 +47,7 @@ type Replicator struct {
 	naming  naming
 
 	confirmations confirmations
+	peak          peak
 
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
 	resent     event.Spans // those of them that were here already when they were sent again, and so may have been safe before

@@ -23,15 +23,16 @@ func (t *Receipts) NoteSafe(safe event.Spans) {
 	if len(safe) == 0 {
 		return
 	}
-	for _, h := range t.replicator.clients.All {
-		if h.Session != nil {
-			t.noteSafe(h.Session, safe)
-		}
-	}
+	t.unsafe.Serve(func(c *clients.Session) bool {
+		t.noteSafe(c, safe)
+		a := t.authors.Of(c)
+		return len(a.owed)+len(a.pending) == 0
+	})
 }
 
 func (t *Receipts) noteSafe(c *clients.Session, safe event.Spans) {
 	a := t.authors.Of(c)
+	a.ripe = a.ripe.Union(a.owed.Intersect(safe))
 	own := a.pending.Intersect(safe)
 	if len(own) == 0 {
 		return

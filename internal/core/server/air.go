@@ -76,6 +76,7 @@ func (s *Server) pump() {
 	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
 	hold := s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && s.air.transfers.Downloads(transfer.Bulk) > 0
+	hold = hold || s.writes.replicator.Crowded()
 	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.rebuild.planner.Stage()], HoldRoutine: hold})
 }
 

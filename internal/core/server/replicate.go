@@ -41,7 +41,8 @@ func (s *Server) spreadCopies() {
 }
 
 func (s *Server) sendReceipts() {
-	s.writes.receipts.Send(!s.wasWorking && len(s.upkeep.accounts.Thick()) > 0, s.upkeep.large.Positions())
+	round := replication.Round{WasRebuilding: s.wasWorking, PhonesFull: s.upkeep.accounts.PhonesFull(), Large: s.upkeep.large.Positions()}
+	s.writes.receipts.Send(round, len(s.upkeep.accounts.Thick()) > 0)
 }
 
 // recopy takes a census of copies now and then, but not while history is coming in.
