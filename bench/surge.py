@@ -3,7 +3,7 @@
 
 Usage: bench/surge.py PROGRAM [--seed N] [--rate WRITES_PER_S]
 
-The site of busy-day-wifi.json writes 60 times a second, then at the higher rate for 30 s, and then 60 times a second
+The site of busy-day-wifi.json writes 300 times a second, then at the higher rate for 30 s, and then 300
 again. This prints the p99 from due to safe for each five seconds, and last when the slowness ended. Run it from the
 repository's root.
 """
@@ -16,7 +16,7 @@ import tempfile
 from collections import defaultdict
 from pathlib import Path
 
-USUAL_RATE = 60
+USUAL_RATE = 300
 HISTORY = 100_000
 START, SURGE_START, SURGE_END, END = 0, 20, 50, 100
 SLOW_S = 1.0  # an ordinary day's p99 is under half of this
@@ -62,7 +62,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--rate", type=float, default=1500)
+    parser.add_argument("--rate", type=float, default=1000)
     args = parser.parse_args()
     scenario = json.loads(Path("bench/scenarios/busy-day-wifi.json").read_text())
     scenario |= {"name": "surge", "seed": args.seed, "run_s": END, "lead_in_s": END - START, "timeline": []}

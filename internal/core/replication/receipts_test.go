@@ -56,6 +56,7 @@ func TestThousandsOfWaitingReceiptsAreLookedAtLessOften(t *testing.T) {
 	c := newCrowd(t, 1000)
 	c.stamp(2 * shortIndex)
 	c.write(c.phones...)
+	c.peak = peak{} // they are to wait only for their index
 	c.expectOwed(0, 1000)
 	c.naming.unnamed = nil
 	c.expectOwed(time.Millisecond, 1000)
