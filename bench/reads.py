@@ -3,6 +3,7 @@
 
 Usage: bench/reads.py BINARY site FOLDER [SERVE-FLAG...]   every read, on a copy of a server's folder
        bench/reads.py BINARY across FOLDER [SERVE-FLAG...] lists, reports and questions, likewise
+       bench/reads.py BINARY restart FOLDER [SERVE-FLAG...] the first reads after a kill and an enrolment; it CHANGES the folder
        bench/reads.py BINARY long WRITES                   one phone hands over a chart of so many readings, which is then read
 
 With ONLY set to a regular expression, the first form makes only the reads whose names match.
@@ -178,6 +179,51 @@ def read_across(site: Site, folder: str, *flags: str) -> None:
     site.measure("a list of 5,000, understood", site.command("import", "--dry-run", "list.csv"))
 
 
+def insist(site: Site, path: str) -> Iterator[bytes]:
+    """Asks again for as long as the server says that it is not ready."""
+    while True:
+        try:
+            yield from site.get(path)
+            return
+        except RuntimeError as refusal:
+            if not str(refusal).startswith("503"):
+                raise
+            time.sleep(0.02)
+
+
+def read_after_restart(site: Site, folder: str, *flags: str) -> None:
+    """The site must be whole with no phone awake, as one whose phones have all been retired is."""
+    (site.root / "server").symlink_to(os.path.abspath(folder))
+
+    def restart_then(path: str) -> Iterator[bytes]:
+        site.server.kill()
+        began = time.monotonic()
+        site.server.wait()
+        site.serve(*flags)
+        print(f"  from the kill to a term: {time.monotonic() - began:.2f} s, peak {peak_mib(site.server)} MiB", flush=True)
+        return insist(site, path)
+
+    site.serve(*flags)
+    site.measure("as found, board?partial", insist(site, "board?partial"))
+    site.measure("as found, the whole board", insist(site, "board"))
+    board = json.loads(b"".join(insist(site, "board")))["patients"]
+    day = time.strftime("%F", time.gmtime(max(row["triage"].get("time", 0) for row in board) / 1000 - 86400))
+    print(f"{len(board)} patients in care; the day is {day}")
+    site.measure("as found, the blood in stock", insist(site, "blood?in_stock"))
+    site.measure("as found, the report", insist(site, "report?day=" + day))
+    time.sleep(40)  # in which the server saves its summaries
+    for path in ["board", "report?day=" + day, "patients?name=omar", "blood?in_stock"] * int(os.environ.get("TIMES", 3)):
+        site.measure("after a kill, " + path, restart_then(path))
+    site.measure("the command's report", site.command("report", "--day", day, "--format", "csv"))
+    for path in ["board", "board", "blood", "patients?name=nobody", f"records?drug=morphine&from={day}T08:00&to={day}T09:00"]:
+        site.measure(path, insist(site, path))
+    for ward in [board[0]["place"]["ward"], "Annex"]:
+        name = f"new-{time.time_ns()}"
+        site.run("phone", "join", "--data", name, site.run("invite", "--data", "server", "--name", name, "--ward", ward))
+        site.measure(f"the board after an enrolment in ward {ward}", insist(site, "board"))
+        site.run("revoke", "phone", "--data", "server", name)
+
+
 def for_a_while(answer: Iterator[bytes], seconds: float) -> Iterator[bytes]:
     end = time.monotonic() + seconds
     for piece in answer:
@@ -257,7 +303,7 @@ def main(binary: str, mode: str, *args: str) -> None:
     with tempfile.TemporaryDirectory() as root:
         site = Site(os.path.abspath(binary), Path(root))
         try:
-            {"site": read_site, "across": read_across, "long": read_long}[mode](site, *args)
+            {"site": read_site, "across": read_across, "restart": read_after_restart, "long": read_long}[mode](site, *args)
         finally:
             for process in site.running:
                 process.kill()

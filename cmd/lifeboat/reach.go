@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/folder"
 )
@@ -67,13 +69,13 @@ func read(cmd *cobra.Command, dir string, f func(context.Context, *control.Clien
 }
 
 func readFolder(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
-	stopped, err := serverhost.ReadStopped(dir, keySource(cmd, dir))
+	stopped, err := serverhost.ReadStopped(dir, keySource(cmd, dir), cases.Care())
 	if err != nil {
 		return fmt.Errorf("no server is running, and the folder cannot be read: %w", err)
 	}
 	defer stopped.Close()
 	tell(cmd, "No server is running on %s. This is what its disk holds; the phones may have more.", dir)
-	endpoint, err := control.Listen(dir, stopped)
+	endpoint, err := control.Listen(dir, stopped, cases.NewIndex(stopped, stopped.Summaries, slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return err
 	}

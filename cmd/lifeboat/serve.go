@@ -30,6 +30,9 @@ import (
 // serverGCPercent lets the heap reach 1.7 times what is live. A rebuild sets the peak, and makes little garbage.
 const serverGCPercent = 70
 
+// summariseEvery is how often the summaries of charts are brought up to date and saved.
+const summariseEvery = 15 * time.Second
+
 type serveOptions struct {
 	kitPath string
 	noMDNS  bool
@@ -78,7 +81,6 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	cfg.MDNS = !o.noMDNS
 	cfg.Card = docs.Card
 	cfg.Release = versionText()
-	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
 	cfg.Server.Essential = record.EssentialKinds
 	cfg.Server.Care = cases.Care()
 	cfg.Log = newLog(cmd)
@@ -93,6 +95,11 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 
 func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	cfg.Workers = tuneRuntime()
+	var index *cases.Index
+	cfg.Mount = func(host *serverhost.Host) http.Handler {
+		index = cases.NewIndex(host, host.Summaries, cfg.Log)
+		return mount(cmd.Context(), host, index, cfg.Log)
+	}
 	host, err := serverhost.Open(cfg)
 	if errors.Is(err, folder.ErrNoSite) {
 		return fmt.Errorf("%w: give --kit FILE to replace a lost server, or run `lifeboat init` to make a new site", err)
@@ -102,12 +109,12 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	if err := folder.SaveLaunch(cfg.Dir, launchOf(cmd, &cfg)); err != nil {
 		cfg.Log.Warn("`boot install` will not know this server's flags, and must be given them", "error", err)
 	}
-	endpoint, err := control.Listen(cfg.Dir, host)
+	endpoint, err := control.Listen(cfg.Dir, host, index)
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
-	endpoint.ServeCharts(api.Charts(host, cfg.Log))
+	endpoint.ServeCharts(api.Charts(host, index, cfg.Log))
 	if err := endpoint.Publish(); err != nil {
 		cfg.Log.Error("commands such as status cannot reach this server until its disk has room", "error", err)
 		go republish(cmd.Context(), endpoint)
@@ -118,6 +125,7 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 		cfg.Log.Warn(web.NotBuilt)
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), host.URL())
+	go index.KeepUp(cmd.Context(), summariseEvery)
 	return host.Run(cmd.Context())
 }
 
@@ -130,9 +138,9 @@ func republish(ctx context.Context, endpoint *control.Endpoint) {
 }
 
 // mount serves the API, the console, and the phone app, which holds its updates back during a rebuild.
-func mount(ctx context.Context, host *serverhost.Host, log *slog.Logger) http.Handler {
+func mount(ctx context.Context, host *serverhost.Host, index *cases.Index, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
-	api.Mount(ctx, mux, host, log)
+	api.Mount(ctx, mux, host, index, log)
 	rebuilding := func(ctx context.Context) (rebuilding bool) {
 		err := host.Peek(ctx, func(s *server.Server) { rebuilding = s.Status().State == server.Rebuilding })
 		return err == nil && rebuilding

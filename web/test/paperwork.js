@@ -8,7 +8,7 @@ import { press } from "./operator.js";
  * @param {Page} page
  * @param {string} name
  */
-const openTab = (page, name) => page.getByRole("link", { name, exact: true }).click();
+export const openTab = (page, name) => page.getByRole("link", { name, exact: true }).click();
 
 /**
  * Pastes a list of patients, and waits for what was understood of it.

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { screenshot } from "./browser.js";
 import { openConsole, press } from "./operator.js";
-import { ask, readList, registerWithTicks, reportCSV, reportTotals } from "./paperwork.js";
+import { ask, openTab, readList, registerWithTicks, reportCSV, reportTotals } from "./paperwork.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 
@@ -71,6 +71,16 @@ test("a day's paperwork", async (t) => {
     assert.doesNotMatch(csv + (await page.innerText("body")), /P-1|Wei/);
     if (process.env.SHOTS) await page.pdf({ path: join(process.env.SHOTS, "report.pdf"), format: "A4" });
     await page.emulateMedia({ media: null });
+  });
+
+  await t.test("a patient is found by part of a wristband", async () => {
+    await openTab(page, "Patients");
+    const card = page.locator(".card", { hasText: "Find a patient" }).first();
+    await card.getByLabel("Name or wristband").fill("p3");
+    await press(page, "Find the patient");
+    await card.getByRole("status").waitFor();
+    assert.match((await card.locator("tbody tr").allInnerTexts()).join("\n"), /^P-3.*$/);
+    await screenshot(page, "find");
   });
 
   await t.test("a question finds a dose by its drug and its carer", async () => {

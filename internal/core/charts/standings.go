@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/model/event"
 )
 
@@ -13,12 +14,14 @@ import (
 type Standings struct {
 	source Source // without its history, which moves on
 	site   siteSpans
+	view   *ledger.View
 	survey func(event.Entity) (ledger.Chart, error)
 }
 
 // Standings is cheap to take.
 func (s Source) Standings() Standings {
-	st := Standings{source: s, site: s.spans(), survey: s.History.Ledger.View().Surveys(s.History.Stamped())}
+	view := s.History.Ledger.View()
+	st := Standings{source: s, site: s.spans(), view: view, survey: view.Surveys(s.History.Stamped())}
 	st.source.History = nil
 	return st
 }
@@ -27,6 +30,14 @@ func (s Source) Standings() Standings {
 func (st Standings) Of(entity event.Entity) (Chart, error) {
 	held, err := st.survey(entity)
 	return st.source.judge(entity, st.site).chartOf(held), err
+}
+
+// Alike gives the state that every chart has, if nothing is missing or out of place anywhere. It reads no chart.
+func (st Standings) Alike() (state report.State, alike bool) {
+	if len(st.view.Lacks(st.site.extent.Union(st.site.known))) > 0 || len(st.view.Order().Unplaced) > 0 || st.site.formerGaps || len(st.site.awaited) > 0 {
+		return state, false
+	}
+	return st.source.judge(event.Entity{}, st.site).stateOf(nil), true
 }
 
 // Basis changes whenever the standing of a chart may, other than by a change to its own entries.

@@ -54,6 +54,9 @@ type changedPage struct {
 	appended event.Spans // if set, only the entries at these positions are new
 }
 
+// Order is the exceptions to position order in the view.
+func (v *View) Order() *order.Order { return v.order }
+
 // Since compares the view with an earlier mark. It reads no file.
 func (v *View) Since(earlier Mark) Changes {
 	c := Changes{view: v, Mark: Mark{Orders: earlier.Orders, order: v.order}}

@@ -98,8 +98,10 @@ func (s *Snapshot) GuideBy(guide directory.Guide, first *directory.Snapshot) {
 
 // FullestCharts is Charts with the entries that only the directory's snapshot has, so that a patient whose registration
 // is in an absent page still has a name and a bed.
-func (s *Snapshot) FullestCharts() event.ChartReader {
-	read := s.Charts()
+func (s *Snapshot) FullestCharts() event.ChartReader { return s.WithLent(s.Charts()) }
+
+// WithLent adds those entries to what any reader of the snapshot's charts gives.
+func (s *Snapshot) WithLent(read event.ChartReader) event.ChartReader {
 	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
 		lender := slices.IndexFunc(s.lenders, func(l *directory.Snapshot) bool { return len(l.Charts[entity]) > 0 })
 		if lender < 0 {

@@ -31,7 +31,7 @@ func TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose(t *testing.T) 
 	due := func(state server.State) int {
 		s.expect(state, 2*page)
 		view := cases.ViewOf(s.server)
-		site, _ := view.Site(cases.KinOf(view.Named())).Within(view.Charts, clinic.Need{})
+		site, _ := view.Site(cases.NewKin(view.Kin).Of).Within(view.Charts, clinic.Need{})
 		return len(must(site.Summary(dosed.Key)).Due)
 	}
 	s.replaceFor(first)

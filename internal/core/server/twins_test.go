@@ -43,7 +43,7 @@ func TestTwoDevicesWithOnePhonesKeyConflict(t *testing.T) {
 	shown := func() stays.Triage {
 		s.syncAll()
 		view := cases.ViewOf(s.server)
-		site, _ := view.Site(&clinic.Index{}).Within(view.Charts, clinic.Need{Weight: 1 << 20})
+		site, _ := view.Site(nil).Within(view.Charts, clinic.Need{Weight: 1 << 20})
 		return must(site.Summary(inpatient.Key)).Triage
 	}
 	triage(twin, "red")

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
@@ -22,14 +23,14 @@ type Stopped struct {
 	server *server.Server
 }
 
-// ReadStopped reads the folder as it is now.
-func ReadStopped(dir string, keys folder.KeySource) (*Stopped, error) {
+// ReadStopped reads the folder as it is now. Care says which keys are spellings of one another.
+func ReadStopped(dir string, keys folder.KeySource, care census.Care) (*Stopped, error) {
 	f, err := folder.ReadServer(dir, keys)
 	if err != nil {
 		return nil, err
 	}
 	now := clock.System()() // time stands still, so the wait before a new term never ends
-	cfg := server.Config{Identity: f.Identity.Server, DirectoryKey: f.Identity.DirectoryKey()}
+	cfg := server.Config{Identity: f.Identity.Server, DirectoryKey: f.Identity.DirectoryKey(), Care: care}
 	s, err := server.Open(f.Store, readOnlyFileCache{f.FileCache}, cfg, now)
 	if err != nil {
 		return nil, errors.Join(err, f.Close())

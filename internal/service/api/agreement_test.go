@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
 func (s *site) got(path string) gjson.Result {
@@ -25,7 +26,7 @@ func (s *site) got(path string) gjson.Result {
 
 // The lists are read between the writes, so that what they remember must follow each change.
 func TestTheBoardAndRecordsAgreeWithEachFullChart(t *testing.T) {
-	s := newSite(t, 3, server.Config{})
+	s := newSite(t, 3, server.Config{Care: cases.Care()})
 	var wards []*clinictest.Ward
 	for seed := range uint64(30) {
 		wards = append(wards, clinictest.NewWard(seed))

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/klauspost/compress/gzhttp"
 
-	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
@@ -20,6 +20,8 @@ import (
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/memstore"
 	"lifeboat/internal/storage/token"
 	"lifeboat/web/console"
 )
@@ -44,10 +46,8 @@ type api struct {
 	checked  atomic.Pointer[checkedArchive]
 	began    time.Time
 	metPhone atomic.Bool // the server has been seen to have had a phone's roster
-	kin      kin
-	patients *folds
-	units    *folds
 	cases    *cases.Index
+	judged   *lru.Cache[judgement, rowStanding]
 }
 
 // processBegan is before the console's first run, whose sign-in is made while there is no API yet.
@@ -55,18 +55,17 @@ var processBegan = time.Now()
 
 // Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
 // The console also needs /common/, which the phone app serves. Work that no request has asked for ends with ctx.
-func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
-	a := newAPI(host, log)
+func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, index *cases.Index, log *slog.Logger) {
+	a := newAPI(host, index, log)
 	a.began = processBegan
 	a.mount(mux)
 	go a.shareTokens(ctx)
-	go a.warm(ctx, 2*time.Second)
 }
 
 // Charts answers reads of a chart, named in the query, for a caller that has been let in some other way.
 // It holds no read, so that the caller can tell a chart that was not ready from an answer that was slow.
-func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
-	a := newAPI(host, log)
+func Charts(host *serverhost.Host, index *cases.Index, log *slog.Logger) http.Handler {
+	a := newAPI(host, index, log)
 	a.waits.whole = 0
 	return a.lanes.charts.Guard(a.chart)
 }
@@ -74,7 +73,7 @@ func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
 // Reads answers /charts, /board, /blood and /report for a server that has no folder or port, such as a simulated one.
 // It asks for no token.
 func Reads(backend control.Backend, log *slog.Logger) http.Handler {
-	a := newReader(backend, log)
+	a := newReader(backend, cases.NewIndex(backend, func() store.FileCache { return memstore.NewFileCache() }, log), log)
 	mux := http.NewServeMux()
 	mux.Handle("GET /charts", a.lanes.charts.Guard(a.chart))
 	mux.Handle("GET /board", a.lanes.lists.Guard(a.board))
@@ -83,21 +82,21 @@ func Reads(backend control.Backend, log *slog.Logger) http.Handler {
 	return mux
 }
 
-func newAPI(host *serverhost.Host, log *slog.Logger) *api {
-	a := newReader(host, log)
+func newAPI(host *serverhost.Host, index *cases.Index, log *slog.Logger) *api {
+	a := newReader(host, index, log)
 	a.host = host
 	a.tokens = token.In(host.Dir())
 	return a
 }
 
-func newReader(backend control.Backend, log *slog.Logger) *api {
+func newReader(backend control.Backend, index *cases.Index, log *slog.Logger) *api {
+	judged, _ := lru.New[judgement, rowStanding](mostJudged) // it fails only for a size of zero
 	return &api{
 		backend: backend, log: log, began: time.Now(),
-		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
-		lanes:    newLanes(),
-		patients: newFolds(record.PatientType, foldFamily),
-		units:    newFolds(record.UnitType, foldDonation),
-		cases:    cases.NewIndex(backend),
+		waits:  waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
+		lanes:  newLanes(),
+		cases:  index,
+		judged: judged,
 	}
 }
 
@@ -135,6 +134,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /drug-classes", token.Read, a.showDrugTable(drugClasses))
 	route("POST /drug-classes", token.Operator, a.setDrugTable(drugClasses))
 	route("GET /records", token.Read, a.lanes.across.Guard(a.records))
+	route("GET /patients", token.Read, a.lanes.across.Guard(a.findPatients))
 	route("POST /zone", token.Operator, a.setZone)
 	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /revocations", token.Operator, a.revoke)

@@ -191,16 +191,6 @@ func TestAWriteIsOneEventAcrossServers(t *testing.T) {
 	s.expect(request{path: writes, body: dose, key: "b"}, 202, fields{"done": "false"})
 }
 
-func TestTheBoardIsFoldedBeforeItIsAskedFor(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1, server.Config{})
-	s.write(0, line("P-1", "register", `{"name":"Amina"}`))
-	s.api.warm(t.Context(), time.Millisecond)
-	if got := gjson.GetBytes(s.api.patients.byKey["P-1"].row.json(nil), "name").Str; got != "Amina" {
-		t.Errorf("the board has %q", got)
-	}
-}
-
 func TestTimelineLinesAreWhatTheirTypeEncodes(t *testing.T) {
 	story := clinictest.New()
 	note := story.Write(1, "P G1", "note", `{"text":"\"Тяжёлый\"\n\\ 伤员"}`)

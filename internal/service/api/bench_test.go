@@ -81,7 +81,7 @@ func BenchmarkReads(b *testing.B) {
 	s.await(v1+"status", fields{"state": "whole"})
 	b.Run("chart of 2000", func(b *testing.B) { s.timed(b, "charts/patient/long-7", func() {}) })
 	b.Run("chart of 100000", func(b *testing.B) { s.timed(b, "charts/patient/huge-0", func() {}) })
-	b.Run("board, cold", func(b *testing.B) { s.timed(b, "board", func() { s.api.patients.basis.term = 0 }) })
+	b.Run("board, cold", func(b *testing.B) { s.timed(b, "board", func() { s.api.cases.Release += "+" }) })
 	b.Run("board, after 60 writes", func(b *testing.B) { s.timed(b, "board", func() { s.fill("short-", 60, 1) }) })
 	b.Run("chart of 2000 beside one of 100000", func(b *testing.B) {
 		var reading sync.WaitGroup

@@ -2,106 +2,100 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
-	"lifeboat/internal/clinic"
-	"lifeboat/internal/clinic/blood"
-	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
-// alertsOfAKind is the most that a patient's row lists. Weeks of alerts that nobody has acknowledged would otherwise
-// make the board larger than the server's memory, and hide the new ones.
-const alertsOfAKind = 10
+// A lister calls use with a list. It waits for every chart to be read, unless it is given a deadline.
+type lister func(deadline time.Time, use func(cases.List) error) error
 
 func (a *api) board(w http.ResponseWriter, r *http.Request) error {
-	ward := r.URL.Query().Get("ward")
-	return a.list(w, r, a.patients, "patients", func(patient *row) bool {
-		return ward == "" || slices.ContainsFunc(patient.wards, func(own string) bool { return stays.SameWard(own, ward) })
+	return a.list(w, r, "patients", func(deadline time.Time, use func(cases.List) error) error {
+		return a.cases.Board(r.Context(), r.URL.Query().Get("ward"), deadline, use)
 	})
 }
 
 func (a *api) blood(w http.ResponseWriter, r *http.Request) error {
-	donation := r.URL.Query().Get("donation")
-	return a.list(w, r, a.units, "units", func(unit *row) bool { return donation == "" || blood.SameDonation(unit.key, donation) })
+	inStock, err := flag(r, "in_stock")
+	if err != nil {
+		return err
+	}
+	return a.list(w, r, "units", func(deadline time.Time, use func(cases.List) error) error {
+		if donation := r.URL.Query().Get("donation"); donation != "" {
+			return a.cases.Donation(r.Context(), donation, inStock, use)
+		}
+		return a.cases.Blood(r.Context(), inStock, deadline, use)
+	})
 }
 
 // list waits for the site to settle before it folds anything, so a read that will be refused costs nothing.
-// It sends the wanted rows one by one, so an answer takes no memory of its own.
-func (a *api) list(w http.ResponseWriter, r *http.Request, f *folds, name string, wanted func(*row) bool) error {
-	if _, err := a.awaitSite(r); err != nil {
+func (a *api) list(w http.ResponseWriter, r *http.Request, name string, open lister) error {
+	partial, errFlag := flag(r, "partial")
+	_, err := a.awaitSite(r)
+	if err := cmp.Or(errFlag, err); err != nil {
 		return err
 	}
-	var rows []*row
-	var standing server.Standing
-	err := a.awaitSettled(r, func() (_ server.Standing, _ bool, err error) {
-		rows, standing, err = f.all(r.Context(), a)
-		return standing, false, err
+	var deadline time.Time
+	if partial {
+		deadline = time.Now().Add(promptly)
+	}
+	return a.awaitSettled(r, func() (standing server.Standing, sent bool, _ error) {
+		use := func(list cases.List) error {
+			if standing = standingOfList(list); standing.Unsettled() && !partial {
+				return nil
+			}
+			standings, err := a.judgeRows(r.Context(), list)
+			if err == nil {
+				sent = true
+				sendList(w, name, list, standings)
+			}
+			return err
+		}
+		err := afresh(func() error { return open(deadline, use) })
+		return standing, sent, err
 	})
-	if err != nil {
-		return err
+}
+
+// standingOfList is the site's, unless charts are yet to be read. The list may then lack anybody, as in a rebuild.
+func standingOfList(list cases.List) server.Standing {
+	standing := list.Standing
+	if list.Unread > 0 {
+		standing.State = server.Rebuilding
+		standing.Except = append(slices.Clip(standing.Except), fmt.Sprintf("%d charts are yet to be read for this list", list.Unread))
 	}
-	head, err := json.Marshal(markOf(standing))
-	if err != nil {
-		return err
-	}
+	return standing
+}
+
+// sendList sends the rows one by one, so an answer takes no memory of its own. They have all been read once already.
+// If one fails now, it breaks the connection, so that no caller takes part of a list for the whole.
+func sendList(w http.ResponseWriter, name string, list cases.List, standings func(row int) rowStanding) {
+	head, _ := json.Marshal(struct { // it has only strings, numbers and times
+		mark
+		Unread int `json:"unread,omitempty"`
+	}{markOf(standingOfList(list)), list.Unread})
 	w.Header().Set("Content-Type", "application/json")
 	out := bufio.NewWriterSize(w, sendAt) // it fails only if the caller has gone, and then takes no more
 	_, _ = out.WriteString(string(head[:len(head)-len("}")]) + `,"` + name + `":[`)
-	separator := ""
-	var text []byte
-	for _, one := range rows {
-		if wanted(one) {
-			_, _ = out.WriteString(separator)
-			text = one.json(text)
-			_, _ = out.Write(text)
-			separator = ","
+	sent := 0
+	var errGone error
+	err := list.Each(func(row *cases.Row) error {
+		if sent > 0 {
+			_ = out.WriteByte(',')
 		}
+		_, errGone = out.Write(standings(sent).appendTo(row.JSON))
+		sent++
+		return errGone
+	})
+	if err != nil && errGone == nil {
+		panic(http.ErrAbortHandler)
 	}
 	_, _ = out.WriteString("]}\n")
 	_ = out.Flush()
-	return nil
-}
-
-func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
-	site, _ = site.Within(read, clinic.Need{SkipLeft: true})
-	site.AlertsOfAKind = alertsOfAKind
-	inCare, chains, err := site.Rows(key)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, sum := range inCare {
-		patient, err := newRow(sum.Key, sum)
-		if err != nil {
-			return nil, nil, err
-		}
-		patient.urgency = sum.Urgency()
-		patient.wards = sum.Wards()
-		rows = append(rows, patient)
-	}
-	return rows, chains, nil
-}
-
-func foldDonation(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
-	site, _ = site.Within(read, clinic.Need{})
-	units, err := site.Blood().Donation(key)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, unit := range units {
-		chains = unit.Chains
-		if unit.SameAs != "" || len(unit.Timeline) == 0 {
-			continue
-		}
-		unit.Timeline = nil
-		bag, err := newRow(unit.Key, unit)
-		if err != nil {
-			return nil, nil, err
-		}
-		rows = append(rows, bag)
-	}
-	return rows, chains, nil
 }

@@ -26,9 +26,9 @@ func (a *api) report(w http.ResponseWriter, r *http.Request) error {
 	}
 	var report cases.Report
 	err := a.acrossPatients(r, func() (_ server.Standing, err error) {
-		var deadline <-chan time.Time
+		var deadline time.Time
 		if format == "json" { // whoever saves a file cannot ask again, and so waits
-			deadline = time.After(promptly)
+			deadline = time.Now().Add(promptly)
 		}
 		report, err = a.cases.Report(r.Context(), r.URL.Query().Get("day"), deadline)
 		return report.Standing, err
@@ -68,6 +68,23 @@ func (a *api) records(w http.ResponseWriter, r *http.Request) error {
 		Partial bool   `json:"partial"`
 		Trust   string `json:"standing_text"`
 	}{answer, markOf(answer.Standing).Partial, control.Describe(answer.Standing)})
+}
+
+// findPatients searches all patients by ?name, which may be part of a name, an alias or a wristband.
+func (a *api) findPatients(w http.ResponseWriter, r *http.Request) error {
+	var found cases.Matches
+	err := a.acrossPatients(r, func() (_ server.Standing, err error) {
+		found, err = a.cases.Find(r.Context(), r.URL.Query().Get("name"), time.Now().Add(promptly))
+		return found.Standing, err
+	})
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, struct {
+		cases.Matches
+		Partial bool   `json:"partial"`
+		Trust   string `json:"standing_text"`
+	}{found, markOf(found.Standing).Partial, control.Describe(found.Standing)})
 }
 
 // acrossPatients makes a read once the site has settled, and gives its failure a status.

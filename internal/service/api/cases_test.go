@@ -140,9 +140,10 @@ func (b slowBackend) Do(ctx context.Context, f func(*server.Server)) error {
 func TestAServerThatIsNeverInTimeShowsItsProgressAndThenAnswers(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
-	s.write(0, line("P-1", "register", `{}`))
-	s.api.cases = cases.NewIndex(slowBackend{s.api.host})
-	s.expect(request{path: prefix + "/report"}, http.StatusServiceUnavailable, fields{"detail.progress": `"read":0`})
+	s.write(0, line("P-1", "register", `{}`), line("P-2", "register", `{}`))
+	s.api.cases = indexOn(slowBackend{s.api.host}, s.api.host.Summaries())
+	s.api.cases.Pace.ChartsInAStep, s.api.cases.Pace.ShortBacklog = 1, 1
+	s.expect(request{path: prefix + "/report"}, http.StatusServiceUnavailable, fields{"detail.progress": `"read":1,"of":2`})
 	s.await(prefix+"/report", fields{"rows.0.patients.0.key": "P-1"})
 }
 

@@ -22,11 +22,6 @@ const mostLinesAbridged = 10_000
 // A reading is the chains that one fold has asked for.
 type reading map[event.Entity]server.Chart
 
-// siteOf gives the fold all that it needs but Read.
-func (a *api) siteOf(names *server.Snapshot) clinic.Site {
-	return cases.SiteOf(names, a.kin.of)
-}
-
 type chart struct {
 	event.Entity
 	mark
@@ -94,18 +89,20 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	if err != nil {
 		return err
 	}
-	a.kin.update(c.names.Named())
 	c.stream = nil
 	c.again = map[event.Entity]func(event.Thinner) error{}
-	site := a.siteOf(c.names)
+	spellings := cases.NewKin(c.names.Kin)
+	site := cases.SiteOf(c.names, spellings.Of)
 	site.EachLateDose = true
-	spellings := a.kin.watch()
-	site.Kin = spellings.of
-	if err := a.foldIn(ctx, c, site); err != nil {
-		return err
+	if err := a.foldIn(ctx, c, site); err != nil || spellings.Err != nil {
+		return cmp.Or(spellings.Err, err)
 	}
 	var joined bool
-	if err := a.peek(ctx, func(s *server.Server) { joined = s.Roster().Size() != phones }); err != nil || !joined && !spellings.grown() {
+	var later *server.Snapshot
+	if err := a.peek(ctx, func(s *server.Server) { joined, later = s.Roster().Size() != phones, s.Snapshot() }); err != nil {
+		return err
+	}
+	if grown, err := spellings.Grown(later.Kin); err != nil || !joined && !grown {
 		return err
 	}
 	// A spelling came after the fold had asked for them, so the chart's standing would vouch for records that it has not read.
@@ -259,9 +256,7 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 		through = func(entries []event.Entry) []event.Entry { return thin(entries) }
 	}
 	var load func() (server.Chart, error)
-	var named []event.Entity
 	err := a.peek(ctx, func(s *server.Server) {
-		named = s.Named()
 		if record.Folded(c.Entity) && !c.complete {
 			load = s.EarlyChart(e, through)
 		} else {
@@ -271,7 +266,6 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	a.kin.update(named)
 	return func(with event.Thinner) (server.Chart, error) {
 		thin = with
 		return load()

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/cases"
 )
 
 func TestALongStayReadsTheSameWhenItIsAbridged(t *testing.T) {
@@ -58,7 +59,7 @@ func TestAChartThatIsTooLargeToFoldStaysOnTheBoardAndSaysSo(t *testing.T) {
 func TestTheBoardListsOnlyTheNewestAlertsOfAKind(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
-	for due := range alertsOfAKind + 3 {
+	for due := range cases.AlertsOfAKind + 3 {
 		dose := line("P", "drug_dose", fmt.Sprintf(`{"drug":"drug %d","due":1}`, due))
 		s.write(0, dose)
 		s.expect(request{path: v1 + "writes", key: fmt.Sprint(due), body: dose}, http.StatusCreated, nil) // which has seen nothing

@@ -22,8 +22,7 @@ func (a *api) missing(w http.ResponseWriter, r *http.Request) error {
 		if err := a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot() }); err != nil {
 			return err
 		}
-		a.kin.update(snap.Named())
-		list, err = lacking.Of(r.Context(), snap, a.siteOf(snap))
+		list, err = lacking.Of(r.Context(), snap)
 		return err
 	})
 	if err != nil {

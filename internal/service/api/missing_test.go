@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/cases"
 )
 
 func TestTheListOfWhatIsMissingHasEachPatientOnce(t *testing.T) {
@@ -25,7 +26,7 @@ func TestTheListOfWhatIsMissingHasEachPatientOnce(t *testing.T) {
 
 func TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
+	s := newSite(t, 3, server.Config{Care: cases.Care(), NoCustody: true, SyncPeriod: time.Hour})
 	for _, key := range []string{"P-1", "P-2", "P-3", "P-7"} {
 		s.write(1, line(key, "register", `{"ward":"A"}`), line(key, "discharge", `{"outcome":"home"}`))
 	}

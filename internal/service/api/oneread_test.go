@@ -1,17 +1,16 @@
 package api
 
 import (
-	"bytes"
-	"runtime"
+	"context"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
@@ -28,10 +27,10 @@ func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
 		s.phones[0].SetAwake(true)
 		s.await(v1+"status", fields{"state": "whole"})
 	})
-	s.api.patients.fold = func(site clinic.Site, read event.ChartReader, key string) ([]*row, []event.Entity, error) {
+	s.api.cases = indexOn(backendFunc(func(ctx context.Context, f func(*server.Server)) error {
 		defer allergyComes()
-		return foldFamily(site, read, key)
-	}
+		return s.api.host.Do(ctx, f)
+	}), memstore.NewFileCache())
 	board := request{path: v1 + "board?partial"}
 	first := s.expect(board, 200, fields{"patients.0.allergies.#": "0", "patients.0.standing.missing": "1"})
 	// A site with gaps says "rebuilding" again for the moment that it takes to look at a phone's report.
@@ -50,7 +49,6 @@ func TestAChartHasASpellingThatCameWhileItWasBeingRead(t *testing.T) {
 		request{path: v1 + "charts/patient/P-104"}, fields{"lacks": "Nothing is missing", "patient.allergies.#": "1"})
 }
 
-// It is not parallel, since only one read at a time can be told from the stacks.
 func TestAChartNamesAPhoneThatJoinedWhileItWasBeingRead(t *testing.T) {
 	s := newSite(t, 3, server.Config{})
 	s.write(0, line("P-104", "register", `{"name":"Omar"}`))
@@ -60,24 +58,25 @@ func TestAChartNamesAPhoneThatJoinedWhileItWasBeingRead(t *testing.T) {
 	}, request{path: v1 + "charts/patient/P-104"}, fields{"timeline.1.author": "late"})
 }
 
-// readAround holds a read between its look at the site and its reading of the chart.
-func (s *site) readAround(meanwhile func(), in request, want fields) {
-	s.api.kin.mu.Lock()
-	var reading sync.WaitGroup
-	reading.Go(func() { heldRead(s, in, want) })
-	s.eventually(func() string {
-		stacks := make([]byte, 8<<20)
-		for stack := range bytes.SplitSeq(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")) {
-			if bytes.Contains(stack, []byte("api.heldRead")) && bytes.Contains(stack, []byte("(*kin).update")) {
-				return ""
-			}
-		}
-		return "the read has not looked at the keys"
-	})
-	meanwhile()
-	s.api.kin.mu.Unlock()
-	reading.Wait()
+// A pausingBackend calls a function after each peek.
+type pausingBackend struct {
+	control.Backend
+	then func()
 }
 
-// heldRead has a name by which its goroutine can be found.
-func heldRead(s *site, in request, want fields) { s.expect(in, 200, want) }
+func (b pausingBackend) Peek(ctx context.Context, f func(*server.Server)) error {
+	defer b.then()
+	return b.Backend.Peek(ctx, f)
+}
+
+// readAround holds a read between its look at the site and its reading of the chart.
+func (s *site) readAround(meanwhile func(), in request, want fields) {
+	held := false
+	s.api.backend = pausingBackend{s.api.host, func() {
+		if !held {
+			held = true
+			meanwhile()
+		}
+	}}
+	s.expect(in, 200, want)
+}

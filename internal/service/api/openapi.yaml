@@ -84,6 +84,7 @@ paths:
                     required: [patients]
                     properties:
                       patients: { type: array, items: { $ref: "#/components/schemas/Summary" } }
+                      unread: { type: integer, description: "With ?partial, how many charts are yet to be read. Any of them may belong on the list." }
         default: { $ref: "#/components/responses/Refusal" }
 
   /blood:
@@ -92,6 +93,7 @@ paths:
       summary: Every blood unit, once
       x-role: read
       parameters:
+        - { name: in_stock, in: query, allowEmptyValue: true, description: Only the units that can still be given., schema: { type: boolean } }
         - { name: donation, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/partial"
       responses:
@@ -106,6 +108,7 @@ paths:
                     required: [units]
                     properties:
                       units: { type: array, items: { $ref: "#/components/schemas/Unit" } }
+                      unread: { type: integer, description: "With ?partial, how many charts are yet to be read. Any of them may belong on the list." }
         default: { $ref: "#/components/responses/Refusal" }
 
   /changes:
@@ -514,6 +517,48 @@ paths:
       responses:
         "204": { $ref: "#/components/responses/Done" }
         "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /patients:
+    get:
+      operationId: findPatients
+      summary: Any patient who has ever come, by name. A 503 with `detail.progress` means that charts are still being read.
+      x-role: read
+      parameters:
+        - { name: name, in: query, required: true, description: "Parts of a name, an alias or a wristband, in any order.", schema: { type: string } }
+        - $ref: "#/components/parameters/partial"
+      responses:
+        "200":
+          description: Up to 50 patients. Those in care come first, and then those who arrived last.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Marked"
+                  - type: object
+                    required: [patients, more]
+                    properties:
+                      more: { type: integer, description: How many others fit. }
+                      zone: { type: string }
+                      standing_text: { type: string }
+                      patients:
+                        type: array
+                        items:
+                          type: object
+                          description: Who the patient is, their place and their stays, as a Summary gives them.
+                          required: [key, name, in_care, place, stays]
+                          properties:
+                            key: { type: string }
+                            name: { type: string }
+                            alias: { type: string }
+                            sex: { type: string }
+                            age: { type: string }
+                            born: { type: string }
+                            blood_group: { type: string }
+                            complaint: { type: string }
+                            in_care: { type: boolean }
+                            place: { $ref: "#/components/schemas/Summary/properties/place" }
+                            stays: { $ref: "#/components/schemas/Summary/properties/stays" }
         default: { $ref: "#/components/responses/Refusal" }
 
   /records:

@@ -1,13 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
+	"golang.org/x/sync/errgroup"
+
 	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
 // A rowStanding is how far one row of a list can be relied on: as a read of its chart would say, and not as the site.
@@ -17,32 +20,55 @@ type rowStanding struct {
 	MayLack bool         `json:"may_lack"` // others could be
 }
 
-// judgeRows gives each row the standing that its chart had when the row was read. That takes a second read only while
-// the site lacks something, and then only when the row or what the site lacks has changed.
-func (f *folds) judgeRows(ctx context.Context, site server.Standing, standings charts.Standings) error {
-	basis := standings.Basis()
-	var due []*folded
-	for _, one := range f.byKey {
-		if one.judgedBy != basis {
-			due = append(due, one)
-		}
+const (
+	mostJudged   = 20_000 // rows whose standings are remembered
+	judgesAtOnce = 2
+)
+
+// A judgement names all that a row's standing rests on.
+type judgement struct {
+	edition uint64
+	basis   event.Hash
+}
+
+// judgeRows reads a list through, so that damage is found before any of it is sent, and gives the standing of each row
+// by its number. That takes a read of the row's chart only while the site lacks something, and then only when the row
+// or what the site lacks has changed.
+func (a *api) judgeRows(ctx context.Context, list cases.List) (func(row int) rowStanding, error) {
+	if all, alike := standingOfEveryRow(list); alike {
+		return func(int) rowStanding { return all }, list.Each(func(*cases.Row) error { return ctx.Err() })
 	}
-	if len(due) > 0 {
-		f.rows = nil
-	}
-	return wake.Each(ctx, due, foldsAtOnce(), func(_ context.Context, one *folded) (err error) {
-		standing := rowStanding{State: site.State}
-		if site.Unsettled() || site.Missing > 0 || len(site.Except) > 0 {
-			standing, err = standingOf(standings, one.chains)
+	var standings []*rowStanding
+	basis := list.Standings.Basis()
+	judging, ctx := errgroup.WithContext(ctx)
+	judging.SetLimit(judgesAtOnce)
+	err := list.Each(func(row *cases.Row) error {
+		key := judgement{row.Edition, basis}
+		standing, known := a.judged.Get(key)
+		standings = append(standings, &standing)
+		if !known {
+			judging.Go(func() (err error) {
+				if standing, err = standingOf(list.Standings, row.Chains); err == nil {
+					a.judged.Add(key, standing)
+				}
+				return err
+			})
 		}
-		if err == nil {
-			judged := *one.row // callers may still be sending the old one
-			judged.standing = standing
-			one.row = &judged
-			one.judgedBy = basis
-		}
-		return err
+		return ctx.Err()
 	})
+	return func(row int) rowStanding { return *standings[row] }, cmp.Or(judging.Wait(), err)
+}
+
+func standingOfEveryRow(list cases.List) (_ rowStanding, alike bool) {
+	site := list.Standing
+	switch {
+	case list.RowsStale:
+		return rowStanding{State: server.Rebuilding, MayLack: true}, true
+	case !site.Unsettled() && site.Missing == 0 && len(site.Except) == 0:
+		return rowStanding{State: site.State}, true
+	}
+	state, alike := list.Standings.Alike()
+	return rowStanding{State: state}, alike
 }
 
 // standingOf is the worst of the standings of a chart's chains.

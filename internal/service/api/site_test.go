@@ -24,6 +24,7 @@ import (
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/memstore"
@@ -56,6 +57,9 @@ type site struct {
 
 func newSite(t testing.TB, phones int, settings server.Config) *site {
 	settings.Essential = record.EssentialKinds
+	if !settings.NoCustody { // a test that makes gaps chooses whether to have the directory that comes with Care
+		settings.Care = cases.Care()
+	}
 	s := &site{t: t, kit: must(kit.New("Ridge", nil, time.Now(), rand.Reader))}
 	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings}
 	check(folder.Init(s.cfg.Dir, s.kit))
@@ -75,7 +79,7 @@ func (s *site) serve() {
 	s.stop = func() { cancel(); running.Wait() }
 	s.t.Cleanup(s.stop)
 	s.cfg.Listen = host.Address()
-	s.api, s.mux, s.secrets = newAPI(host, slog.New(slog.DiscardHandler)), http.NewServeMux(), map[token.Role]string{}
+	s.api, s.mux, s.secrets = newAPI(host, cases.NewIndex(host, host.Summaries, slog.New(slog.DiscardHandler)), slog.New(slog.DiscardHandler)), http.NewServeMux(), map[token.Role]string{}
 	s.api.waits = waits{server: time.Minute, whole: 50 * time.Millisecond, safe: time.Minute}
 	s.api.mount(s.mux)
 	for _, role := range []token.Role{token.Monitor, token.Read, token.Write, token.Operator} {

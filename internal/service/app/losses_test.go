@@ -64,7 +64,7 @@ func loseADosesPage(t *testing.T, writeOff bool) {
 		}
 		var view cases.View
 		w.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
-		onServer, _ := view.Site(cases.KinOf(view.Named())).Within(view.Charts, clinic.Need{})
+		onServer, _ := view.Site(cases.NewKin(view.Kin).Of).Within(view.Charts, clinic.Need{})
 		expect := func(where string, lineOf func(key string) clinic.Summary) {
 			for key, due := range map[string]int{"P-dosed": 0, "P-spared": 1} {
 				if line := lineOf(key); len(line.Due) != due || len(line.Alerts) != 1-due {
@@ -101,7 +101,7 @@ func (w *week) importLostDose(page []event.Entry) {
 		w.shift(2)
 		var view cases.View
 		w.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
-		onServer, _ := view.Site(cases.KinOf(view.Named())).Within(view.Charts, clinic.Need{})
+		onServer, _ := view.Site(cases.NewKin(view.Kin).Of).Within(view.Charts, clinic.Need{})
 		for _, line := range []clinic.Summary{must(onServer.Summary("P-dosed")), *w.apps[len(w.apps)-1].board.Lines[patient("P-dosed")].Patient} {
 			if len(line.Due) != 1 || len(line.Alerts) != 0 {
 				w.t.Errorf("%s, it has %v due, and the alerts %v", when, line.Due, line.Alerts)

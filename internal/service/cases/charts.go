@@ -2,6 +2,7 @@ package cases
 
 import (
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -19,7 +20,11 @@ func chartsOf(site clinic.Site, entity event.Entity) ([]clinic.Case, []event.Ent
 		return site.Cases(entity.Key)
 	}
 	units, err := site.Blood().Donation(entity.Key)
-	var donation clinic.Case
+	return []clinic.Case{ownRecords(units)}, append(site.Kin(entity), entity), err
+}
+
+// ownRecords makes one chart of a donation's records that are on no patient's.
+func ownRecords(units map[string]*blood.Unit) (donation clinic.Case) {
 	listed := map[event.ID]bool{} // a bag is given under each of its labels
 	for _, unit := range units {
 		for _, r := range unit.Timeline {
@@ -29,5 +34,5 @@ func chartsOf(site clinic.Site, entity event.Entity) ([]clinic.Case, []event.Ent
 			}
 		}
 	}
-	return []clinic.Case{donation}, append(site.Kin(entity), entity), err
+	return donation
 }

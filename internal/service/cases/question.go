@@ -18,6 +18,9 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// longestAsked is the most bytes of a name or a number that is looked for.
+const longestAsked = 200
+
 // A Question asks for the records that fit all of its fields that are set.
 type Question struct {
 	Drug     string // of a dose or an order
@@ -53,9 +56,8 @@ type filter struct {
 }
 
 func (q Question) filter(zone *time.Location) (filter, error) {
-	const longest = 200
 	for _, text := range []string{q.Drug, q.Carer, q.Donation} {
-		if text != "" && (len(text) > longest || !strings.ContainsFunc(text, isWordy)) {
+		if text != "" && (len(text) > longestAsked || !strings.ContainsFunc(text, isWordy)) {
 			return filter{}, Refusal{fmt.Errorf("%.40q is no name or number to look for", text)}
 		}
 	}

@@ -3,7 +3,6 @@ package cases
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -54,9 +52,6 @@ func (x *Index) Search(ctx context.Context, q Question, patience time.Duration) 
 	} else {
 		answer, err = x.searchPatients(ctx, q, time.Now().Add(patience))
 	}
-	if errors.Is(err, ledger.ErrStale) {
-		x.forget()
-	}
 	slices.SortStableFunc(answer.Records, func(a, b Found) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), strings.Compare(a.Patient, b.Patient))
 	})
@@ -67,20 +62,12 @@ func newAnswer(view View) Answer {
 	return Answer{Standing: view.Standing(), Zone: daily.ZoneName(view.Now), Records: []Found{}, TooLong: []string{}}
 }
 
-// readingFor lets the later parts of an answer go on with a reading that has just been made.
-func (x *Index) readingFor(ctx context.Context, q Question, deadline time.Time) (*reading, error) {
-	if last := x.recent(); last != nil && q.After != "" {
-		return last.made, nil
-	}
-	return x.current(ctx, time.After(time.Until(deadline)))
-}
-
 func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Time) (Answer, error) {
-	r, err := x.readingFor(ctx, q, deadline)
+	found, err := x.candidates(ctx, q, deadline)
 	if err != nil {
 		return Answer{}, err
 	}
-	f, err := q.filter(r.Now.Location())
+	f, err := q.filter(found.Now.Location())
 	if err != nil {
 		return Answer{}, err
 	}
@@ -89,48 +76,44 @@ func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Ti
 	if err := claim.Raise(ctx, searchBytes); err != nil {
 		return Answer{}, err
 	}
-	answer := newAnswer(r.View)
-	var left []band
-	for _, one := range r.bands {
-		if one.last >= f.from && one.first < f.to {
-			answer.Progress.Of++
-			if one.name > q.After {
-				left = append(left, one)
-			}
-		}
-	}
-	for len(left) > 0 {
-		some := left[:min(len(left), chartsAtATime)]
-		left = left[len(some):]
-		if err := answer.addAll(ctx, r.View, f, some); err != nil {
+	answer := newAnswer(found.View)
+	answer.Progress = found.progress
+	for some := range slices.Chunk(found.next, chartsAtATime) {
+		if err := answer.addAll(ctx, found.moment, f, some); err != nil {
 			return answer, err
 		}
-		if len(left) > 0 && (len(answer.Records) >= recordsInAPart || time.Now().After(deadline)) {
-			answer.Next = some[len(some)-1].name
+		answer.Progress.Read += len(some)
+		answer.Next = bandOf(some[len(some)-1])
+		if len(answer.Records) >= recordsInAPart || time.Now().After(deadline) {
 			break
 		}
 	}
-	answer.Progress.Read = answer.Progress.Of - len(left)
+	if answer.Progress.Read == answer.Progress.Of {
+		answer.Next = ""
+	}
 	return answer, nil
 }
 
-// addAll adds the records that were written on some bands.
-func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) error {
-	var families []*family
+// addAll adds the records that were written on the bands of some entities.
+func (a *Answer) addAll(ctx context.Context, now *moment, f filter, entities []event.Entity) error {
 	wanted := map[string]bool{}
-	for _, b := range bands {
-		wanted[b.name] = true
-		if !slices.Contains(families, b.family) {
-			families = append(families, b.family)
-		}
+	for _, entity := range entities {
+		wanted[bandOf(entity)] = true
 	}
 	var adding sync.Mutex
-	return wake.Each(ctx, families, foldsAtOnce(), func(ctx context.Context, one *family) error {
-		first := one.chains[0]
-		site, allowance := view.Site(KinOf(one.chains)).Within(view.Charts, clinic.Need{})
-		charts, _, err := chartsOf(site, first)
+	searched := map[string]bool{} // one fold searches all the bands of a family
+	return wake.Each(ctx, entities, foldsAtOnce(), func(ctx context.Context, first event.Entity) error {
+		adding.Lock()
+		done := searched[bandOf(first)]
+		adding.Unlock()
+		if done {
+			return nil
+		}
+		site, read := WithKin(now.site, now.Charts, now.Kin)
+		site, allowance := site.Within(read, clinic.Need{})
+		charts, chains, err := chartsOf(site, first)
 		inPart := map[event.Entity]bool{}
-		for _, chain := range one.chains {
+		for _, chain := range chains {
 			inPart[chain] = wanted[bandOf(chain)]
 		}
 		var found []Found
@@ -144,6 +127,12 @@ func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) 
 		}
 		adding.Lock()
 		defer adding.Unlock()
+		if searched[bandOf(first)] {
+			return err
+		}
+		for _, chain := range chains {
+			searched[bandOf(chain)] = true
+		}
 		a.Records = append(a.Records, found...)
 		if allowance.Cut() || f.Drug == "" && allowance.Omitted(record.TypeOf(first)) > 0 {
 			a.TooLong = append(a.TooLong, first.Key)
@@ -179,8 +168,8 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 	if err != nil {
 		return Answer{}, err
 	}
-	base := view.Site(KinOf(view.Named()))
-	site, _ := base.Within(view.Charts, clinic.Need{})
+	base, read := WithKin(view.Site(nil), view.Charts, view.Kin)
+	site, _ := base.Within(read, clinic.Need{})
 	units, err := site.Blood().Donation(q.Donation)
 	if err != nil {
 		return Answer{}, err
@@ -193,7 +182,7 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 				continue
 			}
 			listed[r.ID] = true
-			c, err := recipient(base, view, r)
+			c, err := recipient(base, read, r)
 			if err != nil {
 				return answer, err
 			}
@@ -204,12 +193,12 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 }
 
 // recipient is the patient whose chart has a unit's record now, after any merges and splits, or nobody.
-func recipient(site clinic.Site, view View, r *record.Record) (clinic.Case, error) {
+func recipient(site clinic.Site, read event.ChartReader, r *record.Record) (clinic.Case, error) {
 	key := r.Key(record.PatientType)
 	if key == "" {
 		return clinic.Case{}, nil
 	}
-	site, _ = site.Within(view.Charts, clinic.Need{})
+	site, _ = site.Within(read, clinic.Need{})
 	people, _, err := site.Cases(key)
 	for _, c := range people {
 		if slices.ContainsFunc(c.Timeline, func(own *record.Record) bool { return own.ID == r.ID }) {

@@ -81,8 +81,8 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 }
 
 // Site is SiteOf the view, with the doubt that a rebuild casts on every chart.
-func (v View) Site(kin *clinic.Index) clinic.Site {
-	site := SiteOf(v, kin.Kin)
+func (v View) Site(kin func(event.Entity) []event.Entity) clinic.Site {
+	site := SiteOf(v, kin)
 	site.Doubt.Rebuilding = v.Standing().State == server.Rebuilding
 	return site
 }

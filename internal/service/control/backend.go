@@ -35,9 +35,9 @@ type handlers struct {
 	patients *cases.Index
 }
 
-func routes(dir string, backend Backend) *http.ServeMux {
+func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
 	mux := http.NewServeMux()
-	h := handlers{dir, backend, cases.NewIndex(backend)}
+	h := handlers{dir, backend, index}
 	roleCommand.handle(mux, h.role)
 	keyCommand.handle(mux, h.key)
 	unlockCommand.handle(mux, h.unlock)

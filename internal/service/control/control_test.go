@@ -41,7 +41,7 @@ func check(t *testing.T, err error) {
 func publish(t *testing.T) (dir string, e *Endpoint) {
 	dir = filepath.Join(t.TempDir(), strings.Repeat("a long name, é%", 10))
 	check(t, os.Mkdir(dir, 0o700))
-	e, err := Listen(dir, spare{})
+	e, err := Listen(dir, spare{}, nil)
 	check(t, err)
 	t.Cleanup(func() { e.Close() })
 	check(t, e.Publish())
@@ -70,7 +70,7 @@ func TestFullDiskIsAStateAndClaimsNothing(t *testing.T) {
 	blank, err := folder.OpenServer(dir, k, diskstore.Options{})
 	check(t, err)
 	check(t, blank.Close())
-	stopped, err := serverhost.ReadStopped(dir, nil)
+	stopped, err := serverhost.ReadStopped(dir, nil, nil)
 	check(t, err)
 	defer stopped.Close()
 	status, err := handlers{backend: fullDisk{stopped}}.status(t.Context(), struct{}{})

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lifeboat/internal/service/api/bound"
+	"lifeboat/internal/service/cases"
 )
 
 const (
@@ -44,13 +45,13 @@ type Endpoint struct {
 }
 
 // Listen answers commands about the server whose folder is dir. Until Publish, only its own Client can reach it.
-func Listen(dir string, backend Backend) (*Endpoint, error) {
+func Listen(dir string, backend Backend, index *cases.Index) (*Endpoint, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	e := &Endpoint{dir: dir, ticket: ticket{Version: 1, Address: listener.Addr().String(), Ask: rand.Text(), Answer: rand.Text()}}
-	e.routes = routes(dir, backend)
+	e.routes = routes(dir, backend, index)
 	e.server = &http.Server{Handler: e.guard(bound.Readers(0, e.routes)), ReadHeaderTimeout: 10 * time.Second}
 	go e.server.Serve(listener) //nolint:errcheck // it ends only when it is closed
 	return e, nil

@@ -144,14 +144,16 @@ func appendHole(b []byte, hole server.Hole) []byte {
 type careFinder struct {
 	site clinic.Site
 	read event.ChartReader
+	kin  cases.KinFinder
 }
 
 func newCareFinder(snapshot *server.Snapshot) *careFinder {
-	return &careFinder{site: cases.SiteOf(snapshot, cases.KinOf(snapshot.Named()).Kin), read: snapshot.FullestCharts()}
+	return &careFinder{site: cases.SiteOf(snapshot, nil), read: snapshot.FullestCharts(), kin: snapshot.Kin}
 }
 
 func (f *careFinder) inCare(key string) (bool, error) {
-	site, _ := f.site.Within(f.read, clinic.Need{SkipLeft: true})
+	site, read := cases.WithKin(f.site, f.read, f.kin)
+	site, _ = site.Within(read, clinic.Need{SkipLeft: true})
 	inCare, _, err := site.AnyInCare(key)
 	return inCare, err
 }

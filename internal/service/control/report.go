@@ -90,7 +90,7 @@ func (h handlers) makeReport(r *http.Request) (report cases.Report, err error) {
 		err = refuse(view.Standing()) // before any chart is read for nothing
 	}
 	if err == nil {
-		report, err = h.patients.Report(r.Context(), options.Day, nil)
+		report, err = h.patients.Report(r.Context(), options.Day, time.Time{})
 	}
 	if err == nil {
 		err = refuse(report.Standing)

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
 const (
@@ -60,14 +61,14 @@ type Phone struct {
 // Listing is what Of asks the snapshot for.
 var Listing = report.Listing{PerChart: 1, Most: report.MostHolesListed}
 
-// Of makes the list. The site must know every patient's spellings.
-func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List, error) {
+// Of makes the list.
+func Of(ctx context.Context, snapshot *report.Snapshot) (List, error) {
 	gaps, err := snapshot.ListGaps(Listing)
 	if err != nil {
 		return List{}, err
 	}
 	list := List{Standing: gaps.Head.Standing, Uncounted: gaps.Head.Uncounted, Unproved: gaps.Head.Unproved, Named: gaps.Head.Named}
-	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.FullestCharts())
+	list.Charts, err = chartsOf(ctx, gaps, cases.SiteOf(snapshot, nil), snapshot.FullestCharts(), snapshot.Kin)
 	if err != nil {
 		return List{}, err
 	}
@@ -81,7 +82,7 @@ func WhereaboutsInDoubt(gaps *report.GapList, i int) bool {
 	return record.TypeOf(chart.Entity) == record.PatientType && gaps.MayLack(i, stays.Kinds)
 }
 
-func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read event.ChartReader) ([]Chart, error) {
+func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read event.ChartReader, kin cases.KinFinder) ([]Chart, error) {
 	charts := make([]Chart, gaps.Charts())
 	var patients []*Chart
 	for i := range charts {
@@ -95,6 +96,7 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 		}
 	}
 	err := wake.Each(ctx, patients, chartsAtOnce, func(_ context.Context, chart *Chart) error {
+		site, read := cases.WithKin(site, read, kin)
 		brief, _ := site.Within(read, clinic.Need{SkipLeft: true})
 		patient, err := brief.Find(chart.Key)
 		chart.Name = cmp.Or(patient.Name, patient.Alias)

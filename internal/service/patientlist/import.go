@@ -116,10 +116,9 @@ type importer struct {
 	backend cases.Backend
 	by      event.Hash
 	dryRun  bool
-	kin     clinic.Index
-	named   []event.Entity // those that kin has
-	unsafe  event.Spans    // the list's records that are not yet known to be safe
+	unsafe  event.Spans // the list's records that are not yet known to be safe
 
+	spellings    map[*Patient]int  // how many of its wristband had a chart, when a row was compared
 	resent       map[*Patient]bool // the rows that have filled a hole
 	strangeWards map[string]bool   // those that no phone belongs to
 }
@@ -159,9 +158,11 @@ func (im *importer) bringIn(ctx context.Context, batch []*Patient) (again []*Pat
 	}
 	var refusal error
 	err := im.backend.Do(ctx, func(s *server.Server) {
-		begun := cases.KinOf(im.learn(s.Snapshot().Named()))
+		now := s.Snapshot()
 		for _, p := range batch {
-			if len(begun.Kin(p.entity())) > 0 {
+			kin, err := now.Kin(p.entity())
+			refusal = errors.Join(refusal, err)
+			if len(kin) > im.spellings[p] {
 				again = append(again, p)
 			} else if refusal == nil {
 				refusal = im.submit(s, p)
@@ -171,31 +172,21 @@ func (im *importer) bringIn(ctx context.Context, batch []*Patient) (again []*Pat
 	return again, errors.Join(err, refusal)
 }
 
-// learn takes the server's entities, and gives those that are new. The list only grows, until the ledger is opened again.
-func (im *importer) learn(named []event.Entity) (added []event.Entity) {
-	added = named
-	if known := len(im.named); len(named) >= known && slices.Equal(named[:known], im.named) {
-		added = named[known:]
-	}
-	for _, entity := range added {
-		im.kin.Add(entity)
-	}
-	im.named = named
-	return added
-}
-
 // compare decides what becomes of some rows, by their charts and those charts' standings at one moment.
 func (im *importer) compare(ctx context.Context, batch []*Patient) error {
 	var view cases.View
+	var kin *cases.Kin
 	standings := map[*Patient][]func() (server.Chart, error){}
 	err := im.backend.Do(ctx, func(s *server.Server) {
 		view = cases.ViewOf(s)
-		im.learn(view.Named())
-		if !view.Standing().Unsettled() {
-			return
-		}
+		kin = cases.NewKin(view.Kin)
+		im.spellings = map[*Patient]int{}
 		for _, p := range batch {
-			for _, entity := range append(im.kin.Kin(p.entity()), p.entity()) {
+			im.spellings[p] = len(kin.Of(p.entity()))
+			if !view.Standing().Unsettled() {
+				continue
+			}
+			for _, entity := range append(kin.Of(p.entity()), p.entity()) {
 				standings[p] = append(standings[p], s.ThinChart(entity, func(entries []event.Entry) []event.Entry { return entries[:0] }))
 			}
 		}
@@ -203,10 +194,10 @@ func (im *importer) compare(ctx context.Context, batch []*Patient) error {
 	if err != nil {
 		return err
 	}
-	site := view.Site(&im.kin)
+	site := view.Site(kin.Of)
 	for _, p := range batch {
 		c, err := chartOf(site, view.Charts, p, standings[p])
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err = errors.Join(err, kin.Err, ctx.Err()); err != nil {
 			return err
 		}
 		ids := p.ids()

@@ -1,6 +1,6 @@
 // Package folder knows what is in the data folder of a server or a phone.
 //
-//	server:  identity  store/  shelf/  new (until the site's first term)  control (while it runs)
+//	server:  identity  store/  shelf/  summaries/  new (until the site's first term)  control (while it runs)
 //	phone:   phone/  port
 //
 // Its invariants:
@@ -22,6 +22,7 @@ const (
 	newSiteFile  = "new"
 	storeDir     = "store"
 	fileCacheDir = "shelf"
+	summariesDir = "summaries"
 	phoneDir     = "phone"
 )
 

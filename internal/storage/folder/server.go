@@ -29,11 +29,12 @@ type Server struct {
 	Dir string
 	// Public is the identity without its secrets.
 	Public *kit.Identity
-	// Locked is set if the folder was opened without its key. The next three are then nil until Unlock.
+	// Locked is set if the folder was opened without its key. The next four are then nil until Unlock.
 	Locked    *kit.Locked
 	Identity  *kit.Identity
 	Store     *Store
 	FileCache *diskstore.Spool
+	Summaries *diskstore.FileCache
 
 	beneath   *diskstore.Store
 	throttle  func(bytes int)
@@ -176,6 +177,11 @@ func (s *Server) openRecords(id *kit.Identity) error {
 		return err
 	}
 	fileCache.Throttle = s.throttle
+	s.Summaries, err = diskstore.OpenFileCache(filepath.Join(s.Dir, summariesDir), id.DiskKey())
+	if err != nil {
+		return err
+	}
+	s.Summaries.Throttle = s.throttle
 	s.Identity, s.Store, s.FileCache = id, st, diskstore.NewSpool(fileCache, spoolBytes)
 	st.startUpgrade(s.beneath)
 	return nil
@@ -196,7 +202,8 @@ func ReadServer(dir string, source KeySource) (*Server, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), beneath.Close())
 	}
 	fileCache := diskstore.NewSpool(ReadFileCache(dir, id), spoolBytes)
-	return &Server{Dir: dir, Public: id.WithoutSecrets(), Identity: id, Store: st, FileCache: fileCache}, nil
+	summaries := diskstore.ReadFileCache(filepath.Join(dir, summariesDir), id.DiskKey())
+	return &Server{Dir: dir, Public: id.WithoutSecrets(), Identity: id, Store: st, FileCache: fileCache, Summaries: summaries}, nil
 }
 
 // Blank reports whether the store has no record. That needs no key.

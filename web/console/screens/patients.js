@@ -1,6 +1,7 @@
 // What concerns many patients at once.
 import { h } from "../../common/dom.js";
 import { drugCards } from "./drugs.js";
+import { findCard } from "./find.js";
 import { importCard } from "./import.js";
 import { questionCard } from "./questions.js";
 import { zoneCard } from "./zone.js";
@@ -10,7 +11,7 @@ export function patients() {
   const zone = zoneCard();
   zone.element.hidden = true;
   return {
-    before: [zone.element, importCard(), questionCard(), ...drugCards()],
+    before: [zone.element, importCard(), findCard(), questionCard(), ...drugCards()],
     live(status) {
       zone.show(status);
       zone.element.hidden = Boolean(status.zone); // a list's times need one

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -34,20 +34,17 @@ func (c *Cache) hasRecords(entity event.Entity) bool {
 	return card != nil && card.Met
 }
 
-// searchForm is clinic.Fold without dashes, which people leave out of both wristbands and names.
-func searchForm(text string) string { return strings.ReplaceAll(words.Fold(text), "-", "") }
-
 // Find gives the cards of the patients who have every word of some text, however either is accented or spelt.
 // A patient has one card, and the one that the text names comes first.
 func (c *Cache) Find(text string) []Card {
-	words := strings.Fields(searchForm(text))
+	words := identity.SearchWords(text)
 	wanted := record.KeyOf(text)
 	byBand := map[string]Card{}
 	for entity, card := range c.cards {
 		if record.TypeOf(entity) != record.PatientType {
 			continue
 		}
-		label := strings.ReplaceAll(searchForm(entity.Key), " ", "") + " " + searchForm(card.Name+" "+card.Alias)
+		label := identity.SearchText([]string{entity.Key}, card.Name, card.Alias)
 		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(label, word) }) || !c.hasRecords(entity) {
 			continue
 		}

@@ -1,0 +1,10 @@
+package serverhost
+
+import "lifeboat/internal/storage/store"
+
+// Summaries is where the summaries of charts are kept. It may be called only once Do has succeeded, since the folder
+// may be locked until then.
+func (h *Host) Summaries() store.FileCache { return h.folder.Summaries }
+
+// Summaries is Host.Summaries, for reading only.
+func (s *Stopped) Summaries() store.FileCache { return readOnlyFileCache{s.folder.Summaries} }

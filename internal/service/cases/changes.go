@@ -1,0 +1,100 @@
+package cases
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// noteChanges makes due every chart whose items may be out of date. It moves the follower's mark only if it succeeds.
+func (f *follower) noteChanges(now *moment) error {
+	changes := now.Since(f.Mark)
+	if basis := f.index.Release + " " + now.zoneRules; changes.Lost || f.Basis != basis {
+		f.forget()
+		f.Basis = basis
+		changes = now.Since(f.Mark)
+	}
+	lastChange := map[event.Entity]int{}
+	visits := 0
+	note := func(entity event.Entity) {
+		// A follower that has folded nothing depends on no chart of another type.
+		if record.TypeOf(entity) == f.entityType || len(f.Facts) > 0 {
+			visits++
+			lastChange[entity] = visits
+		}
+	}
+	if err := changes.Charts(note); err != nil {
+		return err
+	}
+	var lent []event.Entity
+	if now.lender != f.Lender {
+		lent = slices.Concat(f.Lent, now.lent)
+	}
+	for _, entity := range lent {
+		note(entity)
+	}
+	changed := slices.SortedFunc(maps.Keys(lastChange), func(a, b event.Entity) int { return cmp.Compare(lastChange[a], lastChange[b]) })
+
+	answers := map[fact]string{}
+	for question, was := range f.Facts {
+		if is := now.answer(question); is != was {
+			answers[question] = is
+		}
+	}
+	if err := f.noteDependants(changed, answers); err != nil {
+		return err
+	}
+	f.makeOwnDue(&f.Backlog, changed) // so the charts that were written on last, which are those in use, are folded first
+	f.makeOwnDue(&f.Urgent, lent)
+	maps.Copy(f.Facts, answers)
+	f.Mark, f.Lent, f.Lender = changes.Mark, now.lent, now.lender
+	f.dirty = f.dirty || len(changed)+len(answers) > 0
+	return nil
+}
+
+func (f *follower) makeOwnDue(queue *[]event.Entity, entities []event.Entity) {
+	for _, entity := range entities {
+		if record.TypeOf(entity) == f.entityType {
+			f.makeDue(queue, entity)
+		}
+	}
+}
+
+// noteDependants makes due the families that read a chart which has changed, or asked for a fact which has a new answer.
+func (f *follower) noteDependants(changed []event.Entity, answers map[fact]string) error {
+	if len(f.Facts) == 0 || len(changed)+len(answers) == 0 {
+		return nil
+	}
+	bands := map[string]bool{}
+	for _, entity := range changed {
+		bands[bandOf(entity)] = true
+	}
+	answered := func(question fact) bool {
+		_, differs := answers[question]
+		return differs
+	}
+	stored := f.stored.Snapshot()
+	defer stored.Close()
+	err := scan(stored, watchPrefix, func(_ string, w *watch) error {
+		if slices.ContainsFunc(w.Facts, answered) || slices.ContainsFunc(w.Bands, func(band string) bool { return bands[band] }) {
+			f.makeDue(&f.Urgent, w.Chain)
+		}
+		return nil
+	})
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(answers)), fact.lasting) {
+		return err
+	}
+	return scan(stored, familyPrefix, func(_ string, one *family) error {
+		if slices.ContainsFunc(one.Facts, answered) {
+			queue := &f.Backlog
+			if f.bedside && len(one.Keys) > 0 {
+				queue = &f.Urgent
+			}
+			f.makeDue(queue, one.Chains[0])
+		}
+		return nil
+	})
+}

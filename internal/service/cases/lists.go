@@ -1,0 +1,172 @@
+package cases
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// The keys of rows sort as their lists do.
+const (
+	boardPrefix = "board/" // then a byte that is lower for the more urgent, and the patient's key
+	unitPrefix  = "unit/"  // then the unit's key
+	stockPrefix = "stock/" // the same, for only those in stock
+)
+
+var (
+	boardRows = projection{name: "board", entityType: record.PatientType, bedside: true, fold: foldBoard}
+	bloodRows = projection{name: "blood", entityType: record.UnitType, fold: foldBlood}
+)
+
+// AlertsOfAKind is the most that a patient's row lists. Weeks of alerts that nobody has acknowledged would otherwise
+// hide the new ones.
+const AlertsOfAKind = 10
+
+// A Row is one patient's or one unit's part of a list.
+type Row struct {
+	_      struct{} `cbor:",toarray"`
+	JSON   []byte
+	Chains []event.Entity
+	Wards  []string
+	// Edition is a random number that changes whenever the row's chart may have.
+	Edition uint64
+}
+
+// A List is the board, or some units of blood, at one moment.
+type List struct {
+	Standing  server.Standing
+	Standings charts.Standings
+	// Unread is how many charts have changed and are yet to be folded. Any of them may belong on the list.
+	Unread int
+	// RowsStale says that some of those charts may be on the list as they were before.
+	RowsStale bool
+	// Each visits the rows in order. It gives the same ones every time.
+	Each func(visit func(*Row) error) error
+}
+
+// Board calls use with the patients in a ward, or in any if it is empty, most urgent first. It waits for every chart to be
+// read, unless it is given a deadline. If use returns an error of Each's or of the standings', it may be called again.
+func (x *Index) Board(ctx context.Context, ward string, deadline time.Time, use func(List) error) error {
+	inWard := func(row *Row) bool {
+		return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return stays.SameWard(own, ward) })
+	}
+	return x.board.list(ctx, boardPrefix, inWard, deadline, use)
+}
+
+// Blood is Board for the units of blood, or for only those in stock, in order of key.
+func (x *Index) Blood(ctx context.Context, onlyInStock bool, deadline time.Time, use func(List) error) error {
+	return x.blood.list(ctx, bloodPrefix(onlyInStock), func(*Row) bool { return true }, deadline, use)
+}
+
+// Donation is Blood for the units of one donation. It folds them afresh, so a recall never waits for other charts.
+func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, use func(List) error) error {
+	now, err := look(ctx, x.backend)
+	if err != nil {
+		return err
+	}
+	site, read := now.siteFor(bloodRows)
+	stored, _, err := foldBlood(site, read, event.Entity{Type: record.UnitType, Key: number})
+	if err != nil {
+		return err
+	}
+	return use(List{Standing: now.Standing(), Standings: now.standings, Each: func(visit func(*Row) error) error {
+		for _, key := range slices.Sorted(maps.Keys(stored)) {
+			if !strings.HasPrefix(key, bloodPrefix(onlyInStock)) {
+				continue
+			}
+			var row Row
+			if err := decode(stored[key], &row); err != nil {
+				return err
+			}
+			if err := visit(&row); err != nil {
+				return err
+			}
+		}
+		return nil
+	}})
+}
+
+func bloodPrefix(onlyInStock bool) string {
+	if onlyInStock {
+		return stockPrefix
+	}
+	return unitPrefix
+}
+
+func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row) bool, deadline time.Time, use func(List) error) error {
+	return f.read(ctx, patience{until: deadline, willDo: !deadline.IsZero()}, func(r *reading) error {
+		list := List{Standing: r.Standing(), Standings: r.standings, Unread: r.progress.Of - r.progress.Read}
+		list.RowsStale = list.Unread > 0 && !f.bedside // a bedside row is urgent once it is due
+		list.Each = func(visit func(*Row) error) error {
+			return scan(r.stored, prefix, func(_ string, row *Row) error {
+				if !wanted(row) {
+					return nil
+				}
+				return visit(row)
+			})
+		}
+		return use(list)
+	})
+}
+
+func encodeRow(state any, chains []event.Entity, wards []string) ([]byte, error) {
+	text, err := json.Marshal(state)
+	return pack.Encode(Row{JSON: text, Chains: chains, Wards: wards, Edition: rand.Uint64()}), err
+}
+
+func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (items, []event.Entity, error) {
+	site, _ = site.Within(read, clinic.Need{SkipLeft: true})
+	site.AlertsOfAKind = AlertsOfAKind
+	inCare, chains, err := site.Rows(patient.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := items{}
+	for _, sum := range inCare {
+		rank := string(rune('9' - sum.Urgency()))
+		if rows[boardPrefix+rank+sum.Key], err = encodeRow(sum, chains, sum.Wards()); err != nil {
+			return nil, nil, err
+		}
+	}
+	return rows, chains, nil
+}
+
+func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ items, chains []event.Entity, _ error) {
+	site, allowance := site.Within(read, clinic.Need{})
+	units, err := site.Blood().Donation(label.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := items{}
+	for _, unit := range units {
+		chains = unit.Chains
+	}
+	rows.addPeriod(chains, []clinic.Case{ownRecords(units)}, allowance.Omitted(record.UnitType) > 0)
+	for _, unit := range units {
+		if unit.SameAs != "" || len(unit.Timeline) == 0 {
+			continue
+		}
+		unit.Timeline = nil
+		row, err := encodeRow(unit, chains, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		rows[unitPrefix+unit.Key] = row
+		if unit.InStock() {
+			rows[stockPrefix+unit.Key] = row
+		}
+	}
+	return rows, chains, nil
+}
