@@ -54,7 +54,7 @@ After those fixes, `soak -first 3000000 -n 100000` played seeds that had never b
 | Stories in the app, with no outage and no slip, that end with something to sort | Under 1% | 100 of 12,397, or 0.81% |
 | Answers that differed from the truth, and were marked | | 177,217 of 16.1 million |
 
-Later rules brought that to 3 of 30,000 fresh stories, at a cost that [N570](bugs/N570-a-few-ward-stories-get-a-wrong-answer.md) gives.
+[N570](bugs/N570-a-few-ward-stories-get-a-wrong-answer.md) says how the rest were mended, and gives the last run.
 
 No story's first wrong answer was about an allergy, a hazard or the stock of blood. Every batch of fresh seeds brought new kinds of failure, so the rate on seeds that were used for mending means little.
 
@@ -77,3 +77,11 @@ Each wristband was folded by 0.6.0 and by this release. The comparison was a thr
 | 3,000 of 0.6.0's random histories, which have no truth | 13,168 | With nothing under To sort, 11 left every board, 114 left one, and 47 lost an order. No allergy was lost. |
 
 [What an upgrade changes on the boards](both-releases.md) explains the last row, and the faults that it showed.
+
+## Hubs and sleep
+
+Half of the outages with no server now have two hubs. Either every phone reaches both, or two groups each have one and meet half way through.
+While everyone is in reach, a ward's phones are held to all that has been recorded anywhere, and not only to what they show.
+That found two faults of the live view at once. A phone that had dropped a patient at a mistaken death never heard of the correction, and a return that was only a triage reached nobody.
+
+In a third of outages the phones' monotonic clocks stop between turns, as a sleeping browser's does. Without that, the judge would seldom meet a record whose time is unchecked and yet right.

@@ -10,7 +10,7 @@ import (
 func (p person) drugList() *drugs.List {
 	return drugs.Fold(drugs.Chart{
 		Site: p.family.site, History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe,
-		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled,
+		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled, MayHaveEnded: p.stays.MayHaveEnded(),
 	}, p.family.drugTable)
 }
 

@@ -99,14 +99,18 @@ func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*ord
 	best := nearFit
 	for _, o := range orders[max(next-reach, 0):min(next+reach, len(orders))] {
 		switch quality := l.fitOf(d, o); {
+		case quality > noFit && l.chart.MayHaveEnded: // the best fit may be a finished order
+			best, candidates = max(best, quality), append(candidates, o)
 		case quality > best:
 			best, candidates = quality, append(candidates[:0], o)
 		case quality == best:
 			candidates = append(candidates, o)
 		}
 	}
-	// A dose that was given delays all orders that say the same, so it does not matter which of them has it.
-	matters := func(o *order) bool { return !d.Given || !o.sameRegimen(&candidates[0].Prescription) }
+	// A dose that was given delays all orders that say the same, so it does not matter which of them has it. It starts only one infusion.
+	matters := func(o *order) bool {
+		return !d.Given || o.Shape == Infusion || !o.sameRegimen(&candidates[0].Prescription)
+	}
 	if best == nearFit || slices.ContainsFunc(candidates[1:], matters) {
 		return record.Tail(candidates, record.LeastReach)
 	}

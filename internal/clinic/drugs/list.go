@@ -18,6 +18,8 @@ type Chart struct {
 	StayEnd func(*record.Record) *record.Record
 	// Unfiled reports whether staff have yet to say which stay a record is in.
 	Unfiled func(*record.Record) bool
+	// MayHaveEnded says that the last stay has a discharge that was disputed, so its orders may be of two stays.
+	MayHaveEnded bool
 	// Describe puts a record in one line.
 	Describe func(*record.Record) string
 }

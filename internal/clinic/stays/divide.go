@@ -32,8 +32,9 @@ func (c *Chart) divide() []*Stay {
 	for _, discharge := range discharges {
 		ended := c.arrivalsEndedBy(discharge, arrivals, previous)
 		named := c.names.named(discharge)
-		namesEnded := named != nil && !slices.Contains(record.Head(arrivals, record.LeastReach), named)
-		if restates := ended == 0 && namesEnded && previous != nil && c.knew(discharge, previous); !restates {
+		namesEnded := named != nil && previous != nil && !slices.Contains(record.Head(arrivals, record.LeastReach), named) &&
+			(named.Kind == record.KindDischarge || !c.after(named, previous))
+		if restates := ended == 0 && namesEnded && c.knew(discharge, previous); !restates {
 			add(ended, discharge)
 		}
 	}
