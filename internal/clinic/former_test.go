@@ -19,7 +19,7 @@ var positionField = regexp.MustCompile(`"position":"[^"]*"`)
 
 // chartsOf gives all that is shown of some patients, but for positions.
 func chartsOf(t *testing.T, s *clinictest.Story, keys []string) (charts []string) {
-	site := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
+	site := clinic.Site{Read: s.Read, Kin: s.SiteKin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
 	for _, key := range keys {
 		p, err := site.Patient(key)
 		if err != nil {

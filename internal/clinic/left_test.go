@@ -41,7 +41,7 @@ func TestLeavingOutThoseWhoHaveLeftChangesNoBoard(t *testing.T) {
 	skipped, heldByAnAlert := 0, 0
 	for seed := range uint64(2000) {
 		story := drawStays(rand.New(rand.NewPCG(seed, 0)))
-		site := clinic.Site{Read: story.Read, Kin: story.Kin()}
+		site := clinic.Site{Read: story.Read, Kin: story.SiteKin()}
 		whole, errWhole := site.Family("P")
 		brief, _ := site.Within(story.Thin, clinic.Need{SkipLeft: true})
 		inCare, chains, errInCare := brief.AnyInCare("P")

@@ -46,7 +46,7 @@ func (c lateStamp) fault() string {
 		s.Entries[0].NoteOvertaken(s.Entries[1].Listed())
 		order.Arrange(s.Entries[:1])
 	}
-	p, _ := clinic.Site{Read: s.Read, Kin: s.Kin()}.Patient("P-1")
+	p, _ := clinic.Site{Read: s.Read, Kin: s.SiteKin()}.Patient("P-1")
 	var listed []event.ID
 	for _, r := range p.Timeline {
 		listed = append(listed, r.ID)

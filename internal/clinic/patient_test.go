@@ -17,7 +17,7 @@ import (
 )
 
 func site(s *clinictest.Story) clinic.Site {
-	return clinic.Site{Read: s.Read, Kin: s.Kin(), Author: s.Author, Ward: func(id event.ID) string { return fmt.Sprint("w", id.Phone) }}
+	return clinic.Site{Read: s.Read, Kin: s.SiteKin(), Author: s.Author, Ward: func(id event.ID) string { return fmt.Sprint("w", id.Phone) }}
 }
 
 func patient(t testing.TB, s *clinictest.Story, key string) *clinic.Patient {

@@ -25,7 +25,7 @@ func eachDrawnChart(t *testing.T, visit func(what string, s *clinictest.Story, a
 		if seed >= 1500 && seed < 3000 {
 			jumpAClock(s, seed)
 		}
-		at := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
+		at := clinic.Site{Read: s.Read, Kin: s.SiteKin(), Ward: s.Ward, Staffed: stays.Among(s.Wards())}
 		for _, key := range ward.Keys {
 			p, err := at.Patient(key)
 			if err != nil {

@@ -27,7 +27,7 @@ const serverlessPhones = 4
 // siteOf folds some entries. Phones 1 and 2 are in ward A, and the others in ward B.
 func siteOf(entries []event.Entry) clinic.Site {
 	story := &clinictest.Story{Entries: entries, PhoneWards: map[event.PhoneID]string{1: "A", 2: "A", 3: "B", 4: "B"}}
-	return clinic.Site{Read: story.Read, Kin: story.Kin(), Ward: story.Ward}
+	return clinic.Site{Read: story.Read, Kin: story.SiteKin(), Ward: story.Ward}
 }
 
 // write records as the app does, with the edges that Basis gives.

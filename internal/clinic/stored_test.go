@@ -17,7 +17,7 @@ func TestASummaryCanBeStoredAndRestsOnlyOnItsOwnAuthors(t *testing.T) {
 	for seed := range uint64(300) {
 		s, ward := clinictest.Draw(seed)
 		authors := map[event.PhoneID]bool{}
-		at := clinic.Site{Kin: s.Kin()}
+		at := clinic.Site{Kin: s.SiteKin()}
 		at.Read = func(entity event.Entity) ([]event.Entry, error) {
 			entries, err := s.Read(entity)
 			for _, e := range entries {

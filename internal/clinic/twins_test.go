@@ -26,7 +26,7 @@ func receivedTwice(first, second string, unaware bool) (s *clinictest.Story, sec
 
 func bagIn(t *testing.T, s *clinictest.Story, code string) *blood.Unit {
 	t.Helper()
-	u, err := clinic.Site{Read: s.Read, Kin: s.Kin()}.Blood().Unit(oneDonation + code)
+	u, err := clinic.Site{Read: s.Read, Kin: s.SiteKin()}.Blood().Unit(oneDonation + code)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/clinic/record"
 )
 
-func site(s *clinictest.Story) clinic.Site { return clinic.Site{Read: s.Read, Kin: s.Kin()} }
+func site(s *clinictest.Story) clinic.Site { return clinic.Site{Read: s.Read, Kin: s.SiteKin()} }
 
 func must[T any](v T, err error) T {
 	if err != nil {

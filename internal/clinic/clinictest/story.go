@@ -4,6 +4,7 @@ package clinictest
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -158,8 +159,22 @@ func (s *Story) Named() (entities []event.Entity) {
 // Author names a phone by its number.
 func (s *Story) Author(id event.ID) string { return fmt.Sprint("phone ", id.Phone) }
 
-// Kin is clinic.Site's, for the story so far.
-func (s *Story) Kin() func(event.Entity) []event.Entity {
+// Entities is Named, as a server's snapshot gives it.
+func (s *Story) Entities() iter.Seq2[event.Entity, error] {
+	return func(yield func(event.Entity, error) bool) {
+		for _, entity := range s.Named() {
+			if !yield(entity, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Kin gives the entities that must be read with one, as a server's snapshot does.
+func (s *Story) Kin(entity event.Entity) ([]event.Entity, error) { return s.SiteKin()(entity), nil }
+
+// SiteKin is the Kin of a clinic.Site, for the story so far.
+func (s *Story) SiteKin() func(event.Entity) []event.Entity {
 	var index clinic.Index
 	for _, entity := range s.Named() {
 		index.Add(entity)

@@ -30,7 +30,7 @@ func at(day, hour, minute int) time.Time {
 }
 
 func reportOf(s *clinictest.Story, date string) daily.Report {
-	site := clinic.Site{Read: s.Read, Kin: s.Kin()}
+	site := clinic.Site{Read: s.Read, Kin: s.SiteKin()}
 	patients := map[string]*daily.Patient{}
 	for _, entity := range s.Named() {
 		cases, _, _ := site.Cases(entity.Key)

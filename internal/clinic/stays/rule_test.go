@@ -79,7 +79,7 @@ func tell(story string) *clinictest.Story {
 
 func fold(t *testing.T, s *clinictest.Story) *clinic.Patient {
 	t.Helper()
-	p, err := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward}.Patient("P")
+	p, err := clinic.Site{Read: s.Read, Kin: s.SiteKin(), Ward: s.Ward}.Patient("P")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,6 @@ type files struct {
 	postings  postings
 	contents  *cache[*contents]
 	authors   *cache[map[event.ID]author]
-	named     named
 	hashed    hashed
 
 	mutex   sync.Mutex

@@ -39,7 +39,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) round() census.Round {
 	edition := census.Edition{Term: s.Entries[len(s.Entries)-1].Position.Term, Number: uint32(len(s.Entries))}
-	index := s.Kin()
+	index := s.SiteKin()
 	kin := func(entity event.Entity) ([]event.Entity, error) { return index(entity), nil }
 	return census.Round{History: census.History{Kin: kin, Stamps: s.Thin, Read: s.Thin, Ward: s.Ward, Wards: []string{"A", "B"}}, Edition: edition}
 }

@@ -45,8 +45,12 @@ func (w *World) spellingsOf(patient event.Entity) []event.Entity {
 
 // chartsOf reads a patient's chart as the API does: under the key that was asked for, and each other that the server knows.
 func (l *leader) chartsOf(patient event.Entity, read func(event.Entity) func() (server.Chart, error)) (charts []server.Chart, _ error) {
+	kin, err := l.core.Snapshot().Kin(patient)
+	if err != nil {
+		return nil, err
+	}
 	for _, spelling := range l.world.spellingsOf(patient) {
-		if spelling != patient && !slices.Contains(l.core.Named(), spelling) {
+		if spelling != patient && !slices.Contains(kin, spelling) {
 			continue
 		}
 		chart, err := read(spelling)()

@@ -92,7 +92,7 @@ func agreeWithNoServer(t *testing.T, seed uint64) {
 		for i, key := range ward.Keys {
 			chart := a.chartOf(key)
 			same(key+" before the break", stateOf(before[i].Summary), stateOf(chart.Summary))
-			whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.Kin(), Doubt: record.Doubt{Offline: true}}.Patient(key)
+			whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.SiteKin(), Doubt: record.Doubt{Offline: true}}.Patient(key)
 			same(key+" with no server", factsOf(chart.Summary), factsOf(whole.Summary))
 			same(key+"'s records", kindsOf(chart), kindsOf(Chart{Patient: *whole}))
 			paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))

@@ -87,15 +87,6 @@ func (v View) Site(kin func(event.Entity) []event.Entity) clinic.Site {
 	return site
 }
 
-// KinOf indexes some entities.
-func KinOf(entities []event.Entity) *clinic.Index {
-	kin := &clinic.Index{}
-	for _, entity := range entities {
-		kin.Add(entity)
-	}
-	return kin
-}
-
 // loadedZones has each zone that the site has had, by name, since loading one reads a file.
 var loadedZones sync.Map
 

@@ -32,7 +32,7 @@ type drawn struct {
 func TestEveryExportAndTheReportAgreeWithTheFullChart(t *testing.T) {
 	for seed := uint64(0); seed < 1200 && !t.Failed(); seed++ {
 		s, ward := clinictest.Draw(seed)
-		d := drawn{T: t, seed: seed, story: s, site: cases.SiteOf(s, s.Kin()), charts: map[string]*clinic.Patient{}}
+		d := drawn{T: t, seed: seed, story: s, site: cases.SiteOf(s, s.SiteKin()), charts: map[string]*clinic.Patient{}}
 		d.site.Read = s.Read
 		for _, key := range ward.Keys {
 			if p, _ := d.site.Patient(key); p.Records > 0 {

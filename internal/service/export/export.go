@@ -4,6 +4,7 @@ package export
 import (
 	"fmt"
 	"io"
+	"iter"
 	"time"
 
 	"lifeboat/internal/model/event"
@@ -17,8 +18,10 @@ type Source interface {
 	Stretches() ([]func() ([]*event.Entry, error), error)
 	// HeldCharts gives a reader of any one entity's share of those stretches.
 	HeldCharts() event.ChartReader
-	// Named is every entity that has a chart, and perhaps others.
-	Named() []event.Entity
+	// Entities yields each entity that has a chart, in order of its first entry.
+	Entities() iter.Seq2[event.Entity, error]
+	// Kin gives the entities whose charts must be read with one's.
+	Kin(event.Entity) ([]event.Entity, error)
 	cases.Roster
 }
 

@@ -14,7 +14,7 @@ import (
 
 func chartOf(t *testing.T, s *clinictest.Story, key string) clinic.Case {
 	t.Helper()
-	family, _, err := clinic.Site{Read: s.Read, Kin: s.Kin()}.Cases(key)
+	family, _, err := clinic.Site{Read: s.Read, Kin: s.SiteKin()}.Cases(key)
 	if err != nil || len(family) == 0 {
 		t.Fatalf("%s has no chart: %v", key, err)
 	}

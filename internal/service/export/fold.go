@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
@@ -18,19 +19,26 @@ const longestField = 4 << 10
 // A folder folds charts just as the server does for its readers, within a bound on memory.
 type folder struct {
 	site clinic.Site
+	kin  cases.KinFinder
 	read event.ChartReader
 	need clinic.Need
 }
 
 func newFolder(src Source, need clinic.Need) folder {
-	return folder{site: cases.SiteOf(src, cases.KinOf(src.Named()).Kin), read: src.HeldCharts(), need: need}
+	return folder{site: cases.SiteOf(src, nil), kin: src.Kin, read: src.HeldCharts(), need: need}
+}
+
+// begin gives the site for one fold.
+func (f folder) begin(read event.ChartReader, need clinic.Need) (clinic.Site, *abridge.Allowance) {
+	site, read := cases.WithKin(f.site, read, f.kin)
+	return site.Within(read, need)
 }
 
 // family folds a key's patient, and those whose charts must be read with theirs. It reports whether records that they
 // rest on were left out, which it first tries to avoid by leaving out attachments.
 func (f folder) family(key string) (family []clinic.Case, cut bool, err error) {
 	fold := func(read event.ChartReader, need clinic.Need) {
-		site, allowance := f.site.Within(read, need)
+		site, allowance := f.begin(read, need)
 		family, _, err = site.Cases(key)
 		cut = allowance.Cut()
 	}

@@ -77,7 +77,7 @@ func (g *guide) learn(entity event.Entity) (*notes, error) {
 	if n := g.byEntity[entity]; n != nil {
 		return n, nil
 	}
-	site, allowance := g.charts.site.Within(g.charts.read, g.charts.need)
+	site, allowance := g.charts.begin(g.charts.read, g.charts.need)
 	n, err := g.fold(site, entity)
 	if err != nil {
 		return nil, err

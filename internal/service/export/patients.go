@@ -33,7 +33,10 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 		return err
 	}
 	var keys []string
-	for _, entity := range src.Named() {
+	for entity, err := range src.Entities() {
+		if err != nil {
+			return err
+		}
 		if record.TypeOf(entity) == record.PatientType {
 			keys = append(keys, entity.Key)
 		}
