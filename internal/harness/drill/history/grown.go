@@ -31,6 +31,7 @@ func (p *past) growStart(ctx context.Context) error {
 	}
 	mission.Stamped = func(w workload.Event, e *event.Entry) {
 		p.Writes--
+		p.grown++
 		p.site.Book.Wrote(w, e.ID, nil, false)
 		p.site.Book.Told(w.T, []phone.Notice{{ID: e.ID, State: event.Safe, Position: e.Position}})
 		if w.Line%(1<<20) == 0 {

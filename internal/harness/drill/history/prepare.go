@@ -30,6 +30,9 @@ import (
 // stuckAfter is how long one step of the history may take before the product is taken to have hung.
 const stuckAfter = 2 * time.Minute
 
+// perGrownWrite is added to that for each write that was grown, since the phones' first sync brings their shares of them all.
+const perGrownWrite = 30 * time.Microsecond
+
 // A Plan says what past a site is to have.
 type Plan struct {
 	Scenario *scenario.Scenario
@@ -50,6 +53,7 @@ type past struct {
 	server   *serverhost.Host
 	phones   []*handset.Handset // nil for one that joins later, or has left
 	founders int                // how many phones the site began with
+	grown    int                // writes
 	pages    *handset.Pages
 	traffic  atomic.Int64
 }
@@ -159,7 +163,7 @@ func (p *past) join(ctx context.Context, n int) error {
 }
 
 func (p *past) await(ctx context.Context, n int, what string, test func(phone.Status) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter+time.Duration(p.grown)*perGrownWrite)
 	defer cancel()
 	if err := p.phones[n].Await(ctx, test); err != nil {
 		status, _ := p.phones[n].Status()
