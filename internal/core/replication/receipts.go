@@ -50,6 +50,7 @@ type author struct {
 
 	safe      event.Spans // they are, and it has not been told
 	safeSince time.Duration
+	toldSafe  bool // a session's first word is not held back, since its writes have waited for the connection already
 }
 
 // NewReceipts makes the receipts for a replicator's entries.

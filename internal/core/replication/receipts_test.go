@@ -71,11 +71,18 @@ func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T
 		c.receipts.TellSafe(true)
 		return sent[*wire.Safe](c)
 	}
-	written := c.stamp(1)
-	for _, phone := range c.phones[:2] {
-		c.receipts.Declare(phone, written)
+	makeSafe := func() {
+		written := c.stamp(1)
+		for _, phone := range c.phones[:2] {
+			c.receipts.Declare(phone, written)
+		}
+		c.receipts.NoteSafe(written)
 	}
-	c.receipts.NoteSafe(written)
+	makeSafe()
+	if told(time.Second) != 2 {
+		t.Error("a connection's first word was held back")
+	}
+	makeSafe()
 	if told(safeWaits/2) != 0 {
 		t.Error("it took a turn of its own at once")
 	}

@@ -12,8 +12,7 @@ import (
 const (
 	// In a long rebuild the channel is full, and Wi-Fi charges for each turn however little it carries. So the word
 	// that a write is safe waits this long to share a turn with the phone's next receipt.
-	safeWaits       = 3 * time.Second
-	safeWaitsIfSlow = 5 * time.Second
+	safeWaits = 1500 * time.Millisecond
 	// A thousand sessions may be waiting so, and they are gone through only this often.
 	tellEvery = 50 * time.Millisecond
 )
@@ -57,11 +56,7 @@ func (t *Receipts) TellSafe(hushed bool) {
 	t.toldAt = now
 	t.untold.Serve(func(c *clients.Session) bool {
 		a := t.authors.Of(c)
-		waits := safeWaits
-		if c.Client.Slow() {
-			waits = safeWaitsIfSlow
-		}
-		if !hushed || a.safe.Len() > LiveWrites || now-a.safeSince >= waits {
+		if !hushed || !a.toldSafe || a.safe.Len() > LiveWrites || now-a.safeSince >= safeWaits {
 			t.flushSafe(c)
 		}
 		return len(a.safe) == 0
@@ -72,5 +67,6 @@ func (t *Receipts) flushSafe(c *clients.Session) {
 	if a := t.authors.Of(c); len(a.safe) > 0 {
 		t.replicator.lanes.Add(c, delivery.Prompt, delivery.Ready(&wire.Safe{Positions: a.safe}))
 		a.safe = nil
+		a.toldSafe = true
 	}
 }

@@ -55,7 +55,7 @@ func (r *RollCall) Review() bool {
 		return true
 	}
 	heard, of := r.heard()
-	if r.terms.Open() == 0 || of == 0 && r.history.Roster.Torn() { // the roster may be empty only because it is damaged
+	if r.terms.Open() == 0 || r.terms.Listening() || of == 0 && r.history.Roster.Torn() { // the roster may be empty only because it is damaged
 		return false
 	}
 	r.over = heard == of || 2*heard > of || r.terms.Listened() > r.syncPeriod || r.lastShiftHeard()

@@ -90,8 +90,11 @@ func (s *Server) guide() directory.Guide {
 	return s.directory.consultant.Guide().Counting(s.directory.counter.Shortfalls())
 }
 
-// consult takes the directory back from the phones. It waits for the term, by when most have said what they hold.
+// consult takes the directory back from the phones. It waits until most have said what they hold.
 func (s *Server) consult() {
+	if s.terms.Listening() {
+		return
+	}
 	s.countAbsent()
 	if !s.wasWorking && !s.ledger.Behind() {
 		s.keepGleaned(s.directory.gleaner.Own())

@@ -29,7 +29,7 @@ func (s *Server) survey() {
 // working reports whether anything that is within reach has still to be fetched or taken in.
 func (s *Server) working() bool {
 	s.survey()
-	return s.terms.Open() == 0 || s.rebuild.fetcher.Busy() || s.writes.outboxes.Coming() || s.writes.holders.Coming()
+	return s.terms.Open() == 0 || s.terms.Listening() || s.rebuild.fetcher.Busy() || s.writes.outboxes.Coming() || s.writes.holders.Coming()
 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and

@@ -15,7 +15,7 @@ const (
 
 // onAskChart first sends the charts under the key's other spellings, so that the phone has them when it has its answer.
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
-	if !c.Fenced || !s.reads.chartRequests.HasRoom(c, s.air.lanes.Undelivered(c, delivery.Reading)) {
+	if !c.Fenced || s.terms.Listening() || !s.reads.chartRequests.HasRoom(c, s.air.lanes.Undelivered(c, delivery.Reading)) {
 		return
 	}
 	s.Commit()

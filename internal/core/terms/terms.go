@@ -8,7 +8,8 @@
 //     did meanwhile.
 //  2. A new term is above every one that has been heard of, and no lower than the site's age by the clock. Otherwise its
 //     writes would land before those of a term that it has not heard of.
-//  3. The first term needs a roster, and waits a moment for phones. Most revocations are then known before anything is sent.
+//  3. The first term needs a roster, and waits for most phones or for a fair sample of them. A revocation that most phones
+//     know of is then known before anything is sent. History and charts wait until the server has stopped listening.
 //  4. News of a higher term ends the open one. Its server may have stamped and released things behind this one's back.
 //  5. A server that keeps being overtaken waits longer each time, so that two of them do not take turns for ever.
 package terms
@@ -29,10 +30,13 @@ import (
 )
 
 const (
-	// ListenFor is how long a server with a roster listens for phones before its first term. It stops sooner if most have
+	// ListenFor is how long a server with a roster listens for phones when it starts. It stops sooner if most have
 	// reported, and none has arrived for arrivalsGap.
 	ListenFor   = 1500 * time.Millisecond
 	arrivalsGap = 100 * time.Millisecond
+	// fairSample is how many reports open the first term while the server is still listening. If most phones know of a
+	// revocation, the chance that none of so many does is under one in 30,000.
+	fairSample = 16
 	// A server that keeps hearing of higher terms waits longer each time before it opens another.
 	minBackoff = 250 * time.Millisecond
 	maxBackoff = 16 * time.Second
@@ -64,6 +68,7 @@ type Terms struct {
 	first    event.Term // the one in which the present roll call began; zero while there is none
 	rumoured event.Term // the highest that a phone or a caller has spoken of and no roster has
 
+	sampled     bool          // see Listening
 	listening   time.Duration // since when the server has had a roster
 	lastArrival time.Duration // when a client last connected, or took a step in its handshake
 	firstOpened time.Duration // this counts the time for which the machine slept
@@ -118,13 +123,28 @@ func (t *Terms) Due(newSite bool) bool {
 		t.listening = t.now()
 		return newSite
 	}
-	if t.last != 0 || t.SinceRoster() >= ListenFor {
-		return true
-	}
-	ready, of := t.clients.Answered(func(h *clients.Client) bool { return h.Ready })
-	all := ready == of && ready > 0
-	most := 2*ready > of
-	return all || most && t.now()-t.lastArrival >= arrivalsGap
+	reported, _ := t.reports()
+	return t.last != 0 || reported >= fairSample || t.heardMost()
+}
+
+// reports counts the phones that have said what they hold, and all those that might.
+func (t *Terms) reports() (reported, of int) {
+	return t.clients.Answered(func(h *clients.Client) bool { return h.Ready })
+}
+
+// heardMost reports whether the phones that are awake have had their chance to report.
+func (t *Terms) heardMost() bool {
+	reported, of := t.reports()
+	all := reported == of && reported > 0
+	most := 2*reported > of
+	return all || most && t.now()-t.lastArrival >= arrivalsGap || t.SinceRoster() >= ListenFor
+}
+
+// Listening reports whether the first term was opened on a sample of the phones, and the others are still arriving.
+// The server stamps meanwhile, but gives out no history and draws no conclusion about the site.
+func (t *Terms) Listening() bool {
+	t.sampled = t.sampled && !t.heardMost()
+	return t.sampled
 }
 
 // Begin opens a term above every one that has been heard of, in place of any that is open. It reports whether it could.
@@ -139,6 +159,8 @@ func (t *Terms) Begin() bool {
 		return false
 	}
 	if t.last == 0 {
+		reported, _ := t.reports()
+		t.sampled = reported >= fairSample
 		t.firstOpened = t.now() + t.clock.Now.Skipped
 	}
 	t.openedAt = t.now()

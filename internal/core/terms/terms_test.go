@@ -1,6 +1,7 @@
 package terms
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -37,5 +38,34 @@ func TestATermIsAboveAllThatWereHeardOfAndWaitsAfterBeingOvertaken(t *testing.T)
 	expectDueAfter(minBackoff)
 	if terms.Open() <= rumoured {
 		t.Errorf("%s is not above %s", terms.Open(), rumoured)
+	}
+}
+
+func TestALargeSiteStampsOnASampleAndGoesOnListening(t *testing.T) {
+	var names []string
+	for n := range 4 * fairSample {
+		names = append(names, fmt.Sprint("phone-", n))
+	}
+	site := runtest.NewSite(t, 1, names...)
+	now := sitetime.NewClock(clock.Now{Mono: time.Second}, 0)
+	table := clients.NewTable(site.Roster, false)
+	terms := New(Config{Identity: site.Identity.Server, PageSize: 256, Random: rand.NewChaCha8([32]byte{})}, now, site.Roster, table)
+	for n, member := range site.Roster.Members()[:3*fairSample] {
+		if due := terms.Due(false); due != (n == fairSample) || due && !terms.Begin() {
+			t.Fatalf("after %d reports, a term is due: %v", n, due)
+		}
+		if terms.Listening() != (n >= fairSample) {
+			t.Fatalf("after %d reports, it listens in an open term: %v", n, terms.Listening())
+		}
+		table.Phone(member).Ready = true
+		terms.NoteArrival()
+	}
+	now.Now.Mono += arrivalsGap
+	if terms.Listening() {
+		t.Error("it still listens, though most phones have reported and no more are arriving")
+	}
+	terms.NoteArrival()
+	if terms.Listening() {
+		t.Error("a late phone has it listen again")
 	}
 }

@@ -67,6 +67,7 @@ type Host struct {
 	session  *session // nil without a link
 	peers    map[mesh.Link]*peer
 	asleep   bool
+	writes   writeNews
 	flushers []chan struct{}
 	settlers []chan struct{} // like flushers, but they do not wait for a disk that takes nothing
 	trouble  error

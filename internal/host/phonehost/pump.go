@@ -51,6 +51,7 @@ func (h *Host) drain(tick bool) step {
 	}
 	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers, settlers: h.settlers}
 	s.doubtful = s.session != nil && h.phone.Doubtful(now)
+	h.writes.noteWrites(s.Notices)
 	h.flushers = nil
 	h.settlers = nil
 	if s.Hangup != nil {
