@@ -1,7 +1,9 @@
 package guidance
 
 import (
+	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 )
 
 // A snapshot is extra bytes, so it is taken only in place of at least this many pages, or of any that no phone can give.
-const snapshotWorth = directory.VolumePages / 2
+const snapshotWorth = directory.VolumePages
 
 // ErrSnapshotDiffers is the damage that a comparison can show.
 var ErrSnapshotDiffers = errors.New("a snapshot that charts were served from does not match the history")
@@ -23,20 +25,22 @@ type Consultant struct {
 	offers  *Offers
 	relics  Relics
 	key     directory.Key
-	// first is the first snapshot that was taken. It is kept for as long as anything is missing, whoever signed it, since
+	// first is the sections of the first snapshot that was taken. It is kept for as long as anything is missing, whoever signed it, since
 	// a later one has none of the lost registrations.
 	first      []directory.Part
 	firstGuide directory.Guide
-	snapshots  int // how many have been taken
+	snapshots  int // how many times sections have been taken
+	unpacking  int // how many answers are being decoded
 	consulted
 }
 
 // consulted is all that is dropped once the directory has served, or proves to be a revoked server's.
 type consulted struct {
 	guide   directory.Guide
-	looked  Survey // after which the phones' offers were last weighed
-	asking  bool   // a transfer is under way, and may fail with no survey to follow
-	checked bool   // the snapshot has been compared with the history, or is being
+	taken   directory.Holding // what is in the guide, or is being decoded for it
+	looked  Survey            // after which the phones' offers were last weighed
+	asking  bool              // a transfer is under way, and may fail with no survey to follow
+	checked bool              // the snapshot has been compared with the history, or is being
 }
 
 // A Survey is the planner's last look at the phones. Their offers change only from one to the next.
@@ -47,7 +51,7 @@ type Survey struct {
 
 // NewConsultant has taken nothing yet.
 func NewConsultant(h *history.History, offers *Offers, relics Relics, key directory.Key) *Consultant {
-	c := &Consultant{history: h, offers: offers, relics: relics, key: key, first: relics.read(directory.OfSnapshot)}
+	c := &Consultant{history: h, offers: offers, relics: relics, key: key, first: relics.read(directory.Kind.IsSection)}
 	c.firstGuide = directory.Guide{}.With(key.Unlock(c.first...))
 	return c
 }
@@ -55,12 +59,17 @@ func NewConsultant(h *history.History, offers *Offers, relics Relics, key direct
 // FirstSnapshot is only for naming the patients who lack entries. It covers nothing if none has been taken.
 func (c *Consultant) FirstSnapshot() *directory.Snapshot { return c.firstGuide.Snapshot() }
 
-// Guide is what has come. If a revoked server signed any of it, the consultant starts afresh.
+// Guide is what has come.
 func (c *Consultant) Guide() directory.Guide {
+	c.forgetRevoked()
+	return c.guide
+}
+
+// forgetRevoked starts afresh if a revoked server signed any of the guide.
+func (c *Consultant) forgetRevoked() {
 	if c.guide.Revoked(c.history.Roster) {
 		c.consulted = consulted{}
 	}
-	return c.guide
 }
 
 // Due reports whether anything has changed since the offers were last weighed, and notes that they are about to be.
@@ -70,37 +79,53 @@ func (c *Consultant) Due(survey Survey) bool {
 	return due
 }
 
-// Seek is the fast phone with the newest snapshot, or else the most volumes, for what has not come.
-// It is nil if none has anything. No transfer of those may be under way.
-func (c *Consultant) Seek(among []*clients.Client) (best *clients.Client, wanted directory.Holding) {
+// Seek is the fast phone with the newest snapshot, or else with the most sections and volumes that have not come and are
+// not on their way. It is nil if none has anything. Once one snapshot has been asked for, only its sections are wanted.
+func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (best *clients.Client, wanted directory.Holding) {
 	h := c.history
-	unlisted := h.Extent.Minus(h.Ledger.Known()).Minus(h.Runs.Holdings().Index).Minus(c.Guide().Covered())
-	var lacking event.Spans // the pages that a snapshot might stand in for
-	if len(c.guide.Snapshot().Covers) == 0 {
-		lacking = c.withoutEssentials()
+	c.forgetRevoked()
+	have := c.taken.Plus(coming)
+	unlisted := h.Extent.Minus(h.Ledger.Known()).Minus(h.Runs.Holdings().Index).Minus(have.Volumes)
+	lacking := c.withoutEssentials()
+	worthTaking := func(snapshot event.Spans) bool {
+		pages := pagesUpTo(lacking, snapshot[0])
+		if len(have.Snapshot) > 0 {
+			return pages > 0 && slices.Equal(snapshot, have.Snapshot)
+		}
+		return pages >= snapshotWorth || pages > 0 && !c.looked.Fetching
 	}
-	worthTaking := func(pages float64) bool { return pages >= snapshotWorth || pages > 0 && !c.looked.Fetching }
-	var newest event.Position
 	for _, client := range among {
 		held := c.offers.notes.Of(client)
 		if !client.Ready || client.Slow() || client.Member.Revoked || held.gaveGuide {
 			continue
 		}
 		offer := directory.Holding{Volumes: held.Volumes.Intersect(unlisted)}
-		var reach event.Position
-		if len(held.Snapshot) == 1 && worthTaking(pagesUpTo(lacking, held.Snapshot[0])) {
+		if fresh := held.Sections &^ have.Sections; fresh != 0 && len(held.Snapshot) == 1 && worthTaking(held.Snapshot) {
 			offer.Snapshot = held.Snapshot
-			reach = held.Snapshot[0].Last()
+			offer.Sections = fresh
 		}
-		more := offer.Volumes.Len() - wanted.Volumes.Len()
-		if newest.Before(reach) || reach == newest && (more > 0 || more == 0 && best != nil && client.Promising && !best.Promising) {
+		if better := compareOffers(offer, wanted); better > 0 || better == 0 && best != nil && client.Promising && !best.Promising {
 			best = client
 			wanted = offer
-			newest = reach
 		}
 	}
-	c.asking = best != nil
+	c.asking = best != nil || len(coming.Volumes)+len(coming.Snapshot) > 0
 	return best, wanted
+}
+
+// compareOffers is positive if the first has the newer snapshot, or else more of its sections, or else more volumes.
+func compareOffers(a, b directory.Holding) int {
+	reach := func(h directory.Holding) (last event.Position) {
+		for _, span := range h.Snapshot {
+			last = span.Last()
+		}
+		return last
+	}
+	return cmp.Or(
+		reach(a).Compare(reach(b)),
+		bits.OnesCount64(uint64(a.Sections))-bits.OnesCount64(uint64(b.Sections)),
+		a.Volumes.Len()-b.Volumes.Len(),
+	)
 }
 
 // withoutEssentials is the pages whose essentials have not all come.
@@ -127,23 +152,60 @@ func pagesUpTo(set event.Spans, last event.Span) (n float64) {
 	return n
 }
 
-// Take keeps the genuine parts of an answer.
-func (c *Consultant) Take(from *clients.Client, parts []directory.Part) {
+// Unpacked is the result of Take's job.
+type Unpacked struct {
+	sections []directory.Part
+	guide    directory.Guide
+}
+
+// Take returns a job that decodes the genuine parts of an answer.
+func (c *Consultant) Take(from *clients.Client, parts []directory.Part) func() Unpacked {
 	c.offers.notes.Of(from).gaveGuide = true
-	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(c.history.Roster) })
-	c.guide = c.Guide().With(c.key.Unlock(parts...))
+	c.forgetRevoked()
+	var volumes, sections []directory.Part
 	for _, p := range parts {
-		if p.Name.Kind != directory.OfSnapshot {
-			continue
+		switch name := p.Name; {
+		case !p.Genuine(c.history.Roster):
+		case name.Kind == directory.OfVolume:
+			volumes = append(volumes, p)
+			c.taken = c.taken.Plus(directory.Holding{Volumes: name.Span})
+		case name.Kind.IsSection() && (len(c.taken.Snapshot) == 0 || slices.Equal(c.taken.Snapshot, name.Span)):
+			sections = append(sections, p)
+			c.taken = c.taken.Plus(directory.Holding{Snapshot: name.Span, Sections: name.Kind.Section()})
 		}
-		c.snapshots++
-		if len(c.first) == 0 {
+	}
+	c.unpacking++
+	key := c.key
+	return func() Unpacked {
+		return Unpacked{sections: sections, guide: directory.Guide{}.With(key.Unlock(slices.Concat(volumes, sections)...))}
+	}
+}
+
+// Add takes that job's result.
+func (c *Consultant) Add(result Unpacked) {
+	c.unpacking--
+	c.guide = c.Guide().Join(result.guide)
+	if len(result.sections) == 0 {
+		return
+	}
+	c.snapshots++
+	if len(c.first) > 0 && !slices.Equal(c.first[0].Name.Span, result.sections[0].Name.Span) {
+		return
+	}
+	c.firstGuide = c.firstGuide.Join(result.guide)
+	for _, p := range result.sections {
+		if !slices.ContainsFunc(c.first, func(kept directory.Part) bool { return kept.Name.Kind == p.Name.Kind }) {
 			c.relics.keep(p)
-			c.first = []directory.Part{p}
-			c.firstGuide = c.guide
+			c.first = append(c.first, p)
 		}
 	}
 }
+
+// Unpacking reports whether parts have come that are not in the guide yet.
+func (c *Consultant) Unpacking() bool { return c.unpacking > 0 }
+
+// Growing reports whether the guide is about to gain parts.
+func (c *Consultant) Growing() bool { return c.asking || c.Unpacking() }
 
 // Compared is the result of Conclude's job.
 type Compared struct {

@@ -36,7 +36,7 @@ type counted struct {
 // NewCounter starts with the counts that were taken before a restart.
 func NewCounter(h *history.History, offers *Offers, relics Relics, key directory.Key, tagOf func(event.Entity) directory.Tag) *Counter {
 	k := &Counter{history: h, offers: offers, relics: relics, key: key, tagOf: tagOf}
-	for _, p := range relics.read(directory.OfCounts) {
+	for _, p := range relics.read(func(kind directory.Kind) bool { return kind == directory.OfCounts }) {
 		if k.add(p) {
 			h.ExtendOnWordOf(p.Name.Signer, p.Name.Span)
 		}

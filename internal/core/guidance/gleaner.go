@@ -51,6 +51,7 @@ func (g *Gleaner) Own() []event.Entry {
 func (g *Gleaner) Wanted(phone *clients.Client) (wanted directory.Holding, _ bool) {
 	_, lost := g.history.Missing()
 	wanted.Snapshot = g.offers.Of(phone).Snapshot
+	wanted.Sections = g.offers.Of(phone).Sections
 	return wanted, lost > 0 && len(wanted.Snapshot) > 0 && !slices.Equal(g.phones.Of(phone).writtenOff, g.history.Roster.WrittenOff())
 }
 

@@ -32,9 +32,12 @@ func (r Relics) keep(p directory.Part) { r.store.Put(relicKey(p), pack.Record(p)
 func (r Relics) drop(p directory.Part) { r.store.Delete(relicKey(p)) }
 
 // read leaves out any that cannot be read. The list of what is missing then says that it has less.
-func (r Relics) read(kind directory.Kind) (parts []directory.Part) {
+func (r Relics) read(wanted func(directory.Kind) bool) (parts []directory.Part) {
 	keys := r.store.List()
-	maps.DeleteFunc(keys, func(key string, _ int) bool { return !strings.HasPrefix(key, relicsOf(kind)) })
+	maps.DeleteFunc(keys, func(key string, _ int) bool {
+		rest, isRelic := strings.CutPrefix(key, relicPrefix)
+		return !isRelic || rest == "" || !wanted(directory.Kind(rest[0]))
+	})
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		var p directory.Part
 		if pack.Load(r.store, key, &p) == nil {

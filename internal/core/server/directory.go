@@ -29,6 +29,7 @@ type directoryParts struct {
 	counter    *guidance.Counter
 	opened     *guidance.Opened
 	gleaner    *guidance.Gleaner
+	asked      int // how many phones were sending parts of the guide when it last looked for more
 }
 
 func (s *Server) newDirectoryParts() directoryParts {
@@ -63,7 +64,7 @@ func (s *Server) stillAsking(what directoryAsk) bool {
 }
 
 func (s *Server) askDirectory(from *client, what directoryAsk, wanted directory.Holding) {
-	first, _ := s.startUpload(&upload{session: from.Session, directory: what}, transfer.Outboxes)
+	first, _ := s.startUpload(&upload{session: from.Session, directory: what, parts: wanted}, transfer.Outboxes)
 	s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: wanted})
 }
 
@@ -74,7 +75,7 @@ func (s *Server) takeDirectory(from *client, what directoryAsk, answer wire.Mess
 	}
 	switch what {
 	case forGuide:
-		s.directory.consultant.Take(from, m.Parts)
+		start(s, s.directory.consultant.Take(from, m.Parts))
 	case forCounts:
 		s.directory.counter.Take(from, m.Parts)
 	case forCheckpoints:
@@ -105,11 +106,41 @@ func (s *Server) consult() {
 	}
 	if missing, _ := s.history.Missing(); missing == 0 {
 		start(s, consultant.Conclude(s.rebuilding))
-	} else if !s.stillAsking(forGuide) {
-		if from, wanted := consultant.Seek(s.clients.All); from != nil {
-			s.askDirectory(from, forGuide, wanted)
+	} else {
+		s.askForGuide()
+	}
+}
+
+// askForGuide asks several phones at once, since at a large site each has only a few of the parts.
+func (s *Server) askForGuide() {
+	const mostAsked = 8
+	var coming directory.Holding
+	asked := 0
+	if s.stillAsking(forGuide) {
+		for u := range s.air.transfers.Uploads() {
+			if uploadOf(u).directory == forGuide {
+				coming = coming.Plus(uploadOf(u).parts)
+				asked++
+			}
 		}
 	}
+	if asked > 0 && asked == s.directory.asked { // none has ended, and to seek again would visit every phone
+		return
+	}
+	for ; asked < mostAsked; asked++ {
+		from, wanted := s.directory.consultant.Seek(s.clients.All, coming)
+		if from == nil {
+			break
+		}
+		s.askDirectory(from, forGuide, wanted)
+		coming = coming.Plus(wanted)
+	}
+	s.directory.asked = asked
+}
+
+func (s *Server) onGuideUnpacked(result guidance.Unpacked) {
+	s.directory.consultant.Add(result)
+	s.rebuild.fetcher.Resurvey()
 }
 
 func (s *Server) onSnapshotCompared(result guidance.Compared) {
@@ -133,7 +164,7 @@ func (s *Server) countAbsent() {
 
 // stillProving reports whether a checkpoint or the counts are about to change what the server says.
 func (s *Server) stillProving() bool {
-	return s.checkpoints.Busy() || s.terms.Open() != 0 && s.directory.counter.Busy(s.clients.All)
+	return s.checkpoints.Busy() || s.directory.consultant.Unpacking() || s.terms.Open() != 0 && s.directory.counter.Busy(s.clients.All)
 }
 
 func (s *Server) sendParts(c *session, parts []directory.Part) {
@@ -157,7 +188,8 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 	}
 	guide := s.directory.consultant.Guide()
 	_, inSnapshot := guide.Snapshot().Charts[entity]
-	if inSnapshot && !whole && (s.rebuild.planner.Stage() <= planner.InUse || !s.heardEnough()) {
+	lent := inSnapshot && (s.rebuild.planner.Stage() <= planner.InUse || !s.heardEnough())
+	if !whole && (lent || s.directory.consultant.Growing()) {
 		return
 	}
 	level := run.Index | run.Essential

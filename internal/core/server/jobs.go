@@ -47,6 +47,8 @@ func (s *Server) onResult(result any) {
 		s.onDelivery(r)
 	case guidance.Pressed:
 		s.directory.publisher.Finish(r, s.now.Mono)
+	case guidance.Unpacked:
+		s.onGuideUnpacked(r)
 	case guidance.Compared:
 		s.onSnapshotCompared(r)
 	case guidance.Counted:

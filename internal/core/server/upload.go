@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -21,12 +22,13 @@ type upload struct {
 	transfer.Upload
 	session *session
 
-	pieces    []planner.Piece // if it is history or scraps; only symbols come several pages at a time
-	proofs    bool            // it is symbols, and their proofs were asked for too
-	scraps    bool            // it is symbols that no rebuild has asked for
-	excluded  *review.Ask     // if it is runs that a revocation excludes
-	carried   *holders.Ask    // if it is other phones' writes
-	directory directoryAsk    // if it is parts of the directory, or checkpoints
+	pieces    []planner.Piece   // if it is history or scraps; only symbols come several pages at a time
+	proofs    bool              // it is symbols, and their proofs were asked for too
+	scraps    bool              // it is symbols that no rebuild has asked for
+	excluded  *review.Ask       // if it is runs that a revocation excludes
+	carried   *holders.Ask      // if it is other phones' writes
+	directory directoryAsk      // if it is parts of the directory, or checkpoints
+	parts     directory.Holding // which those are
 }
 
 func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -153,26 +152,12 @@ func countedSpans(covers event.Spans, open event.Term) (spans []event.Span) {
 
 // Owed is the parts that a phone lacks and has room for. It needs none for the tail if it has the tail's index.
 func (t Tally) Owed(phone event.PhoneID, has, indexed event.Spans, room int64) (owed []Part) {
-	parts := slices.Clone(t.parts)
-	slices.SortStableFunc(parts, func(a, b Part) int { return cmp.Compare(rank(phone, a.Name.Span[0]), rank(phone, b.Name.Span[0])) })
-	for _, p := range parts {
+	kept, _ := fitting(t.parts, phone, room)
+	for _, p := range kept {
 		span := p.Name.Span[0]
-		room -= p.size()
-		if room < 0 {
-			break
-		}
 		if !has.Covers(span) && (span != t.tail || !indexed.Covers(span)) {
 			owed = append(owed, p)
 		}
 	}
 	return owed
-}
-
-// rank orders the counts for a phone that has no room for them all: it keeps the lowest. Each phone has its own order,
-// so that a few of them have every part between them.
-func rank(phone event.PhoneID, span event.Span) uint64 {
-	const golden = 0x9e3779b97f4a7c15
-	x := (uint64(span.Term) + uint64(Bounds(span.First()).From)) * golden
-	x = (x ^ x>>32 ^ uint64(phone)) * golden
-	return x ^ x>>29
 }

@@ -103,8 +103,7 @@ func (h history) chartsIn(page event.Span) (in []event.Entity, _ error) {
 
 func (h history) plan() directory.Plan { return directory.PlanFor(h.spans(), h.spans(), second) }
 
-// parts is what a phone with nothing is sent.
-func (h history) parts(t *testing.T, room int64) []directory.Part {
+func (h history) press(t *testing.T) directory.Press {
 	t.Helper()
 	from := directory.Source{ChartsIn: h.chartsIn, Care: care{}, Ends: make([]int64, len(h.plan().Covers()))}
 	from.Read = func(who event.Entity, thin event.Thinner) ([]event.Entry, error) { return thin(h.of(who)), nil }
@@ -121,7 +120,13 @@ func (h history) parts(t *testing.T, room int64) []directory.Part {
 	if err != nil {
 		t.Fatal("the parts were not made", err)
 	}
-	return press.Parts(h.plan(), directory.Holding{}, 1, room)
+	return press
+}
+
+// parts is what a phone with nothing is sent.
+func (h history) parts(t *testing.T, room int64) []directory.Part {
+	t.Helper()
+	return h.press(t).Parts(h.plan(), directory.Holding{}, 1, room)
 }
 
 func (h history) guide(t *testing.T) directory.Guide {
@@ -275,7 +280,7 @@ func TestAPhoneKeepsWhatFitsAndIsOwedNothingMore(t *testing.T) {
 	if owed := h.plan().Owed(all, 1); len(owed.Volumes)+len(owed.Snapshot) > 0 || len(kept.Read(all)) != len(h.parts(t, 1<<20)) {
 		t.Errorf("it is still owed %v", owed)
 	}
-	if kept.Fit(kept.Bytes(), 0) || !kept.Fit(kept.Bytes()-1, 0) || kept.Holding().Volumes.Has(h[0].Position) || len(kept.Holding().Snapshot) == 0 {
+	if kept.Fit(kept.Bytes(), 0) || !kept.Fit(kept.Bytes()-1, 0) || kept.Holding().Volumes.Len() == all.Volumes.Len() || kept.Holding().Sections != all.Sections {
 		t.Errorf("with a byte less room it keeps %v", kept.Holding())
 	}
 	if !kept.DropRevoked(keys{revoked: true}) || kept.Bytes() != 0 || len(disk.List()) != 0 {
@@ -318,5 +323,39 @@ func TestAChartThatIsNoLongerWrittenLeavesTheSnapshot(t *testing.T) {
 	h := drawn(1)
 	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; listed || len(h.of(patient(2))) == 0 {
 		t.Error("a chart of the first pages alone is in the snapshot")
+	}
+}
+
+func TestPhonesWithRoomForAThirdOfTheDirectoryHaveItAllBetweenThem(t *testing.T) {
+	for seed := range uint64(10) {
+		h := drawn(seed)
+		whole := directory.Open(memstore.New())
+		for _, part := range h.parts(t, 1<<20) {
+			whole.Keep(part)
+		}
+		press := h.press(t)
+		var joined directory.Guide
+		for phone := range event.PhoneID(40) {
+			kept := directory.Open(memstore.New())
+			for _, part := range press.Parts(h.plan(), directory.Holding{}, phone, whole.Bytes()/3) {
+				kept.Keep(part)
+			}
+			if held := kept.Holding().Sections; held == 0 || held == whole.Holding().Sections {
+				t.Fatalf("seed %d: phone %d has the sections %b", seed, phone, held)
+			}
+			joined = joined.Join(directory.Guide{}.With(kept.Read(kept.Holding())))
+		}
+		if want := h.guide(t); !reflect.DeepEqual(joined.Snapshot(), want.Snapshot()) || !slices.Equal(joined.Covered(), want.Covered()) {
+			t.Errorf("seed %d: they have %d of %d charts, and the volumes of %v", seed, len(joined.Snapshot().Charts), len(want.Snapshot().Charts), joined.Covered())
+		}
+	}
+}
+
+func TestASnapshotCoversAllButTheLastFewPages(t *testing.T) {
+	for seed := range uint64(10) {
+		h := drawn(seed)
+		if left := h.spans().Minus(h.guide(t).Snapshot().Covers); left.Len() >= 8*pageSize {
+			t.Errorf("seed %d: it leaves out %v", seed, left)
+		}
 	}
 }

@@ -23,21 +23,33 @@ type Guide struct {
 // With is the guide with some more parts, which must be genuine. Any that cannot be decoded is left out.
 func (g Guide) With(parts []Part) Guide {
 	for _, p := range parts {
-		switch p.Name.Kind {
-		case OfVolume:
+		switch {
+		case p.Name.Kind == OfVolume:
 			if v, err := openVolume(p); err == nil {
 				g.volumes = append(slices.Clip(g.volumes), v)
 				g.covered = g.covered.Union(p.Name.Span)
 			}
-		case OfSnapshot:
+		case p.Name.Kind.IsSection():
 			if s, err := openSnapshot(p); err == nil {
-				g.snapshot = *s
+				g.snapshot = g.snapshot.joined(*s)
 			}
-		case OfCounts: // see Counting
 		}
 		if !slices.Contains(g.signers, p.Name.Signer) {
 			g.signers = append(slices.Clip(g.signers), p.Name.Signer)
 		}
+	}
+	return g
+}
+
+// Join is the guide with the parts of another, which can have been decoded on another goroutine.
+func (g Guide) Join(other Guide) Guide {
+	g.volumes = slices.Concat(g.volumes, other.volumes)
+	g.covered = g.covered.Union(other.covered)
+	g.signers = slices.Concat(g.signers, other.signers)
+	slices.Sort(g.signers)
+	g.signers = slices.Compact(g.signers)
+	if len(other.snapshot.Covers) > 0 {
+		g.snapshot = g.snapshot.joined(other.snapshot)
 	}
 	return g
 }

@@ -12,9 +12,9 @@ func TestALockedSnapshotOpensOnlyWithItsKey(t *testing.T) {
 	span := event.Span{Term: signer.Term, From: 1, To: 16}
 	snapshot := &directory.Snapshot{Covers: event.Spans{span}, Ends: []int64{0}}
 	snapshot.Add(event.Entity{Type: "patient", Key: "P-1"}, nil)
-	stored := signer.Snapshot(span, snapshot) // as 0.5.0 made it
+	stored := signer.Section(span, 0, snapshot) // as 0.5.0 made it
 	signer.Key = &key
-	locked := signer.Snapshot(span, snapshot)
+	locked := signer.Section(span, 0, snapshot)
 
 	for name, c := range map[string]struct {
 		parts  []directory.Part

@@ -1,7 +1,7 @@
 // Package directory is what lets a blank server show a chart before it has the history.
 //
 // A volume says which of some pages each chart is in. With it, a chart is known to be complete once its own pages are
-// back, and those can be fetched first. A snapshot has the old entries that care needs of the charts in use, since a
+// back, and those can be fetched first. A snapshot has the entries that care needs of the charts in use, since a
 // few long stays touch hundreds of pages. The counts say how many entries each entity has in some pages, so that
 // if those never come back, the charts that lack anything can be named. Servers make and sign all three, and phones
 // keep them unread.
@@ -41,7 +41,7 @@ type Name struct {
 	Signer event.Term
 }
 
-// A Part is a volume, a snapshot or some counts, as it is signed, sent and stored.
+// A Part is a volume, a section of a snapshot or some counts, as it is signed, sent and stored.
 type Part struct {
 	_         struct{} `cbor:",toarray"`
 	Name      Name
@@ -97,6 +97,12 @@ type Holding struct {
 	_           struct{} `cbor:",toarray"`
 	Volumes     event.Spans
 	Snapshot    event.Spans // the span in its name, if there is one
+	Sections    Sections    // of that snapshot
 	Counts      event.Spans
 	Checkpoints []checkpoint.Name
+}
+
+// Plus is the volumes and sections of two holdings, which must not name different snapshots.
+func (h Holding) Plus(other Holding) Holding {
+	return Holding{Volumes: h.Volumes.Union(other.Volumes), Snapshot: h.Snapshot.Union(other.Snapshot), Sections: h.Sections | other.Sections}
 }

@@ -7,26 +7,29 @@ import (
 
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
 )
 
 const (
-	// A snapshot leaves out at least this many of the newest pages. Most entries of the charts in use are there, so the
-	// pages bring them almost as soon, and a snapshot of them would be several times the size.
-	snapshotLag = VolumePages
-	// Each phone lets its snapshot fall behind by a number of pages from this up to twice this. So a new snapshot
-	// crosses to a few phones at each page, and some phone always has a fresh one.
-	staleAfter = 2 * VolumePages
+	// A snapshot and the open term's last volume grow by so many pages at a time. At a busy hospital the pages that they
+	// have yet to cover are then mostly those of the last few hours, which a rebuild fetches first in any case.
+	growthPages = VolumePages / 2
+	// Each phone takes a new snapshot once in so many pages, at a page that goes by its number. So a snapshot crosses to
+	// a few phones at each page, and some phone always has a fresh one.
+	renewalPages = 3 * VolumePages
+	// A snapshot is made again only once the history has grown by so many times its entries. That keeps the work a
+	// small share of the server's time, however many charts are in use.
+	remakeAfter = 4
 )
 
 // A Plan is the parts that a history should have.
 type Plan struct {
 	extent  event.Spans
 	volumes []event.Span // in order
-	covered int          // how many of them a snapshot covers
 }
 
-// PlanFor divides the positions that exist. A volume is of known positions alone, and in the open term it waits to be
-// full. A history that is no longer than one volume has none.
+// PlanFor divides the positions that exist. A volume is of known positions alone, and in the open term it grows by
+// growthPages at a time. A history that is no longer than one volume has none.
 func PlanFor(extent, known event.Spans, open event.Term) Plan {
 	p := Plan{extent: extent}
 	if p.pagesAfter(event.Position{}) <= VolumePages {
@@ -36,15 +39,14 @@ func PlanFor(extent, known event.Spans, open event.Term) Plan {
 		for span.Valid() {
 			bounds := Bounds(span.First())
 			volume := event.Span{Term: span.Term, From: bounds.From, To: min(span.To, bounds.To)}
-			if known.Covers(volume) && extent.Covers(volume) && (volume.Term != open || volume == bounds) {
+			span.From = volume.To + 1
+			if volume.Term == open && volume != bounds {
+				volume.To -= uint32(volume.Len() % (growthPages * volume.Page().Len()))
+			}
+			if volume.Valid() && known.Covers(volume) && extent.Covers(volume) {
 				p.volumes = append(p.volumes, volume)
 			}
-			span.From = volume.To + 1
 		}
-	}
-	p.covered = len(p.volumes)
-	for p.covered > 0 && p.pagesAfter(p.volumes[p.covered-1].Last()) < snapshotLag {
-		p.covered--
 	}
 	return p
 }
@@ -64,7 +66,7 @@ func (p Plan) pagesAfter(at event.Position) int {
 }
 
 // Covers is the positions that a snapshot should cover.
-func (p Plan) Covers() event.Spans { return event.SpansOf(slices.Clone(p.volumes[:p.covered])...) }
+func (p Plan) Covers() event.Spans { return event.SpansOf(slices.Clone(p.volumes)...) }
 
 // Owed is what a phone with a holding should be sent.
 func (p Plan) Owed(has Holding, phone event.PhoneID) (owed Holding) {
@@ -73,16 +75,21 @@ func (p Plan) Owed(has Holding, phone event.PhoneID) (owed Holding) {
 			owed.Volumes = owed.Volumes.Extend(volume)
 		}
 	}
-	if p.covered == 0 {
+	if len(p.volumes) == 0 {
 		return owed
 	}
-	last := p.volumes[p.covered-1]
-	if len(has.Snapshot) == 0 {
-		owed.Snapshot = event.Spans{last}
-	} else if held := has.Snapshot[0].Last(); held.Before(last.Last()) && p.pagesAfter(held) >= staleAfter+int(phone%staleAfter) {
+	last := p.volumes[len(p.volumes)-1]
+	if len(has.Snapshot) == 0 || has.Snapshot[0].Last().Before(last.Last()) && p.renewalDue(has.Snapshot[0].Last(), phone) {
 		owed.Snapshot = event.Spans{last}
 	}
 	return owed
+}
+
+// renewalDue reports whether a phone's page for renewal lies after the end of its snapshot, and is sure to be covered by a new one.
+func (p Plan) renewalDue(held event.Position, phone event.PhoneID) bool {
+	round := func(page int) int { return (page + int(phone%renewalPages)) / renewalPages }
+	pages := p.pagesAfter(event.Position{})
+	return round(pages-growthPages+1) > round(pages-p.pagesAfter(held))
 }
 
 // A Source is the history that parts are made from.
@@ -98,38 +105,47 @@ type Source struct {
 type Press struct {
 	plan     Plan // that it was last made to
 	volumes  map[event.Span]Part
-	snapshot Part
+	snapshot event.Spans // the span in its name, if one has been made
+	sections []Part
+	entries  int // in those
 }
 
 // Lacks says what the press must make before it can send what a plan owes a phone.
 func (p Press) Lacks(plan Plan, owed Holding) (volumes, snapshot bool) {
 	volumes = len(owed.Volumes) > 0 && !slices.Equal(plan.volumes, p.plan.volumes)
-	snapshot = len(owed.Snapshot) > 0 && !slices.Equal(owed.Snapshot, p.snapshot.Name.Span)
+	snapshot = len(owed.Snapshot) > 0 && !slices.Equal(owed.Snapshot, p.snapshot) && p.outgrownBy(plan)
 	return volumes, snapshot
 }
 
-// Parts is what the press has that a phone is owed, as far as the whole directory fits its room for that: the snapshot,
-// and then the newest volumes.
+// outgrownBy reports whether there is enough new history to be worth another snapshot. A snapshot of one section always is.
+func (p Press) outgrownBy(plan Plan) bool {
+	if len(p.sections) <= 1 {
+		return true
+	}
+	end := p.snapshot[0].Last()
+	return plan.pagesAfter(end)*end.Page().Len() >= remakeAfter*p.entries
+}
+
+// Parts is what the press has that a phone is owed, as far as the whole directory fits its room for that. The snapshot
+// comes first, but leaves a quarter of the room if volumes need it, since a patient who came after it needs them all.
 func (p Press) Parts(now Plan, has Holding, phone event.PhoneID, room int64) (parts []Part) {
-	owed := now.Owed(has, phone)
-	if size := p.snapshot.size(); size <= room {
-		room -= size
-		if made := p.snapshot.Name.Span; len(owed.Snapshot) > 0 && len(made) > 0 && (len(has.Snapshot) == 0 || has.Snapshot[0].Last().Before(made[0].Last())) {
-			parts = append(parts, p.snapshot)
-		}
+	var volumes []Part
+	for _, span := range p.plan.volumes {
+		volumes = append(volumes, p.volumes[span])
 	}
-	for _, span := range slices.Backward(p.plan.volumes) {
-		room -= p.volumes[span].size()
-		if room >= 0 && !has.Volumes.Covers(span) {
-			parts = append(parts, p.volumes[span])
-		}
+	_, reserved := fitting(volumes, phone, room/4)
+	sections, taken := fitting(p.sections, phone, room-reserved)
+	newer := len(p.snapshot) > 0 && (len(has.Snapshot) == 0 || has.Snapshot[0].Last().Before(p.snapshot[0].Last()))
+	if newer && len(now.Owed(has, phone).Snapshot) > 0 {
+		parts = sections
 	}
-	return parts
+	volumes, _ = fitting(volumes, phone, room-taken)
+	return append(parts, slices.DeleteFunc(volumes, func(v Part) bool { return has.Volumes.Covers(v.Name.Span[0]) })...)
 }
 
 // size is about what the part takes on a phone's disk.
 func (p Part) size() int64 {
-	const wrapping = 160
+	const wrapping = 140 + store.Overhead
 	return int64(len(p.Data)) + wrapping
 }
 
@@ -161,19 +177,26 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 			return before, unread
 		}
 	}
-	if !snapshot || plan.covered == 0 {
+	if !snapshot || len(plan.volumes) == 0 {
 		return p, nil
 	}
 	taken, err := p.take(from)
 	if err != nil {
 		return p, err
 	}
-	p.snapshot = signer.Snapshot(plan.volumes[plan.covered-1], taken)
+	last := plan.volumes[len(plan.volumes)-1]
+	p.snapshot = event.Spans{last}
+	p.sections = nil
+	p.entries = 0
+	for number, section := range taken {
+		p.sections = append(p.sections, signer.Section(last, number, section))
+		p.entries += section.entries
+	}
 	return p, nil
 }
 
-// take makes a snapshot of the charts that are in use now.
-func (p Press) take(from Source) (*Snapshot, error) {
+// take makes the sections of a snapshot of the charts that are in use now.
+func (p Press) take(from Source) ([]*Snapshot, error) {
 	covers := p.plan.Covers()
 	judge := from.Care.NewJudge()
 	candidates, err := p.candidates(from)
@@ -201,7 +224,7 @@ func (p Press) take(from Source) (*Snapshot, error) {
 			inUse.Charts[chart] = nil
 		}
 	}
-	taken := &Snapshot{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}
+	taken := []*Snapshot{{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}}
 	for _, entity := range inUse.Entities() {
 		spellings, err := from.Kin(entity)
 		if err != nil {
@@ -215,7 +238,7 @@ func (p Press) take(from Source) (*Snapshot, error) {
 			return nil, err
 		}
 		if ok {
-			taken.Add(entity, entries)
+			taken = addToSections(taken, entity, entries)
 		}
 	}
 	return taken, nil
@@ -226,7 +249,7 @@ func (p Press) take(from Source) (*Snapshot, error) {
 func (p Press) candidates(from Source) (map[event.Entity]bool, error) {
 	candidates := map[event.Entity]bool{}
 	pages := p.plan.extent.Pages()
-	for _, page := range pages[max(0, len(pages)-snapshotLag-1):] {
+	for _, page := range pages[max(0, len(pages)-VolumePages-1):] {
 		entities, err := from.ChartsIn(page)
 		if err != nil {
 			return nil, err

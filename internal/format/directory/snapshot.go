@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/model/pack"
 )
 
-// Limits on a snapshot's entries. A chart that would pass them is left out, and comes from its pages.
+// Limits on a section's entries. A chart that would pass them is left out, and comes from its pages.
 const (
 	maxEntries    = codec.MaxEntries
 	maxBodies     = 8 << 20
@@ -69,8 +69,8 @@ func standIn(covers event.Spans) event.Position {
 	return event.Position{Term: covers[len(covers)-1].Term, Seq: 1}
 }
 
-// Snapshot signs a snapshot, whose last volume has the given span.
-func (s Signer) Snapshot(last event.Span, snapshot *Snapshot) Part {
+// Section signs one section of a snapshot, whose last volume has the given span.
+func (s Signer) Section(last event.Span, number int, snapshot *Snapshot) Part {
 	var entries []event.Entry
 	for _, chart := range snapshot.Charts {
 		entries = append(entries, chart...)
@@ -94,7 +94,7 @@ func (s Signer) Snapshot(last event.Span, snapshot *Snapshot) Part {
 		packed.Index = codec.EncodeIndex(entries, codec.Best)
 		packed.Bodies = codec.EncodeBodies(event.Pointers(entries), codec.Best)
 	}
-	return s.sign(OfSnapshot, last, pack.Encode(packed))
+	return s.sign(kindOfSection(number), last, pack.Encode(packed))
 }
 
 func byPosition(a, b event.Entry) int { return a.Position.Compare(b.Position) }

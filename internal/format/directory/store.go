@@ -100,12 +100,13 @@ func (s *Store) Bytes() int64 { return s.bytes }
 // Holding is what the parts cover.
 func (s *Store) Holding() (h Holding) {
 	for _, it := range s.items {
-		switch it.Kind {
-		case OfVolume:
+		switch {
+		case it.Kind == OfVolume:
 			h.Volumes = h.Volumes.Extend(it.Span)
-		case OfSnapshot:
+		case it.Kind.IsSection():
 			h.Snapshot = event.Spans{it.Span}
-		case OfCounts:
+			h.Sections |= it.Kind.Section()
+		case it.Kind == OfCounts:
 			h.Counts = h.Counts.Extend(it.Span)
 		}
 	}
@@ -116,25 +117,28 @@ func (s *Store) Holding() (h Holding) {
 func (s *Store) Keep(p Part) {
 	added := item{Prefix: keyPrefix, Kind: p.Name.Kind, Span: p.Name.Span[0], Signer: p.Name.Signer}
 	s.remove(func(it item) bool {
-		return it.Kind == added.Kind && (it.Kind == OfSnapshot || added.Span.Covers(it.Span))
+		ofAnotherSnapshot := it.Kind.IsSection() && added.Kind.IsSection() && (it.Span != added.Span || it.Signer != added.Signer)
+		return ofAnotherSnapshot || it.Kind == added.Kind && added.Span.Covers(it.Span)
 	})
 	record := pack.Record(p)
 	s.store.Put(added.key(), record)
 	s.list(added, len(record))
 }
 
-// Fit drops parts until the rest take no more than some room: counts in the phone's own order, then the oldest volumes,
-// then the snapshot. It reports whether any went.
+// Fit drops parts until the rest take no more than some room: counts, then volumes, then the snapshot's sections, each in
+// the phone's own order. It reports whether any went.
 func (s *Store) Fit(room int64, phone event.PhoneID) bool {
 	if s.bytes <= room {
 		return false
 	}
-	counts := slices.DeleteFunc(slices.Clone(s.items), func(it item) bool { return it.Kind != OfCounts })
-	slices.SortStableFunc(counts, func(a, b item) int { return cmp.Compare(rank(phone, a.Span), rank(phone, b.Span)) })
-	for _, last := range slices.Backward(counts) {
+	expendable := map[Kind]int{OfVolume: 1, OfCounts: 2}
+	items := slices.Clone(s.items)
+	slices.SortStableFunc(items, func(a, b item) int {
+		return cmp.Or(expendable[a.Kind]-expendable[b.Kind], cmp.Compare(rank(phone, a.Kind, a.Span), rank(phone, b.Kind, b.Span)))
+	})
+	for _, last := range slices.Backward(items) {
 		s.remove(func(it item) bool { return it == last && s.bytes > room })
 	}
-	s.remove(func(item) bool { return s.bytes > room })
 	return true
 }
 
@@ -170,11 +174,11 @@ func (s *Store) Read(wanted Holding) (parts []Part) {
 }
 
 func (h Holding) asksFor(it item) bool {
-	switch it.Kind {
-	case OfVolume:
+	switch {
+	case it.Kind == OfVolume:
 		return h.Volumes.Overlaps(it.Span)
-	case OfSnapshot:
-		return h.Snapshot.Covers(it.Span)
+	case it.Kind.IsSection():
+		return h.Snapshot.Covers(it.Span) && h.Sections&it.Kind.Section() != 0
 	}
 	return h.Counts.Overlaps(it.Span)
 }

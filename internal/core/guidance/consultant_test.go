@@ -1,0 +1,67 @@
+package guidance_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/guidance"
+	"lifeboat/internal/core/history/historytest"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+func TestEachSectionIsTakenOnceAndOutlivesARestart(t *testing.T) {
+	f := historytest.New(t, "amal")
+	f.Extend(event.Spans{f.Stamp(10)[9].Position.Span()})
+	signer := directory.Signer{Term: f.Roster.Highest(), Secret: f.Site.Identity.Server.Secret}
+	offers := &guidance.Offers{}
+	var phones []*clients.Client
+	stores := map[*clients.Client]*directory.Store{}
+	addPhone := func(covers event.Span, sections ...int) {
+		phone := &clients.Client{}
+		phone.Ready = true
+		phones = append(phones, phone)
+		stores[phone] = directory.Open(memstore.New())
+		for _, n := range sections {
+			section := &directory.Snapshot{Covers: event.Spans{covers}, Ends: []int64{0}}
+			section.Add(event.Entity{Type: "patient", Key: fmt.Sprint(n)}, nil)
+			stores[phone].Keep(signer.Section(covers, n, section))
+		}
+		offers.Heard(phone, stores[phone].Holding())
+	}
+	newest, older := f.Extent[0], f.Extent[0]
+	older.To--
+	addPhone(older, 0, 1, 2, 3, 4)
+	addPhone(newest, 0, 1)
+	addPhone(newest, 1)
+	addPhone(newest, 1, 2)
+
+	open := func() *guidance.Consultant {
+		return guidance.NewConsultant(f.History, offers, guidance.RelicsIn(f.Store), directory.Key{})
+	}
+	consultant := open()
+	var coming directory.Holding
+	answers := map[*clients.Client][]directory.Part{}
+	sent := 0
+	for range phones {
+		if from, wanted := consultant.Seek(phones, coming); from != nil {
+			coming = coming.Plus(wanted)
+			answers[from] = stores[from].Read(wanted)
+			sent += len(answers[from])
+		}
+	}
+	for from, parts := range answers {
+		consultant.Add(consultant.Take(from, parts)())
+	}
+	if got := consultant.Guide().Snapshot(); sent != 3 || len(got.Charts) != 3 || !got.Covers.Covers(newest) {
+		t.Errorf("%d sections were sent, and make %d charts that cover %v; want the newest three", sent, len(got.Charts), got.Covers)
+	}
+	if from, wanted := consultant.Seek(phones, directory.Holding{}); from != nil || consultant.Growing() {
+		t.Errorf("it still wants %v", wanted)
+	}
+	if kept := len(open().FirstSnapshot().Charts); kept != 3 {
+		t.Errorf("after a restart it has %d charts", kept)
+	}
+}
