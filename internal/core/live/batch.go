@@ -12,7 +12,7 @@ import (
 
 const (
 	// Wi-Fi charges for each turn on the air, however little it carries. So a hub sends each subscriber a batch only once in
-	// a period, which grows with their number. Their turns are spread over the period, so they do not contend for the air.
+	// a period, which grows with their number. Each period runs from that subscriber's last batch, so their turns are spread out.
 	periodPerPeer = 10 * time.Millisecond
 	longestPeriod = 1500 * time.Millisecond
 	// Another hub's members wait for its period too, so hubs pass posts to each other sooner.
@@ -74,6 +74,16 @@ func (v *View) serve(p *peer) bool {
 	return send && withBacklog
 }
 
+// ShareTurn says that something else is about to be sent on a link. A batch that has waited for half its period goes with
+// that, and so needs no turn of its own.
+func (v *View) ShareTurn(l Link) {
+	for _, p := range v.peers {
+		if f := &p.feed; p.Link == l && len(f.fresh) > 0 && f.slotAt-v.time.Now < longestPeriod/2 {
+			f.slotAt = v.time.Now
+		}
+	}
+}
+
 // nextSlot is when a peer's next turn comes. An author's own posts wait for none.
 func (v *View) nextSlot(p *peer) time.Duration {
 	if !v.hub {
@@ -122,6 +132,7 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 		posts = f.takeBacklog(posts)
 	}
 	news.Done = f.takeDone(&v.pool)
+	batch.CaughtUp = len(f.backlogs) == 0 && len(f.cut) <= wire.MaxTopics
 	news.Cut = f.takeCut()
 	batch.Signatures, batch.Packed = p.out.posts.Pack(posts)
 	if withBacklog {
@@ -174,7 +185,9 @@ func (f *feed) takeDone(p *pool) (done []post.Topic) {
 		if p.isCut(b.topic) {
 			f.noteCut(b.topic)
 		}
-		done = append(done, b.topic)
+		if !b.quiet {
+			done = append(done, b.topic)
+		}
 		return true
 	})
 	return done

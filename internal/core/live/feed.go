@@ -16,6 +16,8 @@ const (
 	findServerWithin = 5 * time.Second
 	// Once so much news is waiting for a peer, the rest counts as late.
 	maxFresh = 128
+	// The first topics of a Watch are those that staff are waiting for.
+	toldWhenDone = 16
 )
 
 // A feed is a peer's subscription here, and what is waiting to be sent to it.
@@ -46,6 +48,7 @@ type feed struct {
 type backlog struct {
 	topic post.Topic
 	items []*Item // the oldest first
+	quiet bool    // the peer is not told when this one is done, but only when all are
 }
 
 func (f *feed) wants(it *Item) bool {
@@ -103,7 +106,7 @@ func (f *feed) catchUp(p *pool, digests []wire.Digest) (behind []post.Topic) {
 		}
 		named[d.Topic] = true
 		lacked, hasMore := p.compare(d)
-		first = append(first, backlog{d.Topic, lacked})
+		first = append(first, backlog{topic: d.Topic, items: lacked, quiet: len(first) >= toldWhenDone})
 		if hasMore {
 			behind = append(behind, d.Topic)
 		}

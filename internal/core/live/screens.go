@@ -98,8 +98,8 @@ type Question uint32
 // Ask has the hub send at once what it has for this phone. If it does not answer, another is asked.
 func (v *View) Ask() Question {
 	v.Renew()
-	v.asked = Question(v.watches + 1)
-	return v.asked
+	v.hurryUntil = v.time.Now + 3*answerWithin
+	return Question(v.watches + 1)
 }
 
 // Renew renews the phone's subscriptions now, which shows whether its hub is still there.

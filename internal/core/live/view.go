@@ -77,6 +77,7 @@ type Situation struct {
 	Standby    bool                     // so many phones have dialled this one that it should be ready to take over from their hub
 	IsMember   func(event.PhoneID) bool // whether a phone has dialled this one
 	Routes     []Route                  // to hubs, the best first
+	Stagger    time.Duration            // how long this phone waits to change hubs, since all lose theirs together
 	Lag        time.Duration            // how long hubs' answers have lately taken
 }
 
@@ -100,9 +101,11 @@ type View struct {
 	hub        bool // the phone subscribes to everything, and answers for who has been heard
 
 	peers   []*peer
-	uplink  *peer    // the hub that it subscribes at and posts to; nil if it has none
-	watches uint32   // the number of the last Watch
-	asked   Question // the last
+	uplink  *peer  // the hub that it subscribes at and posts to; nil if it has none
+	watches uint32 // the number of the last Watch
+
+	moveAt     time.Duration // it subscribes at another hub no sooner than this
+	hurryUntil time.Duration // unless staff are waiting for an answer, which they are until this
 
 	pool    pool
 	heard   map[event.PhoneID]hearing

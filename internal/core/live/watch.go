@@ -47,9 +47,6 @@ func (w *watch) answered() bool { return w.read >= w.first }
 // that is a hub itself always goes to the best, or hubs could settle into pairs that never hear of each other.
 func (v *View) chooseUplink(s Situation) {
 	old := v.uplink
-	if old == nil && s.Rush && !v.hub && uint32(v.asked) <= v.watches {
-		return
-	}
 	if old != nil {
 		w := old.watch
 		late := w.read < w.sent && v.time.Running-w.waitsSince > answerWithin+s.Lag
@@ -57,8 +54,12 @@ func (v *View) chooseUplink(s Situation) {
 			old.failedAt = v.time.Running
 		}
 		if w.overdue = late; !late && !v.hub {
+			v.moveAt = v.time.Now + s.Stagger
 			return
 		}
+	}
+	if staffWait := v.time.Now < v.hurryUntil; (s.Rush || v.time.Now < v.moveAt) && !v.hub && !staffWait {
+		return
 	}
 	var best *peer
 	for _, r := range s.Routes {
@@ -237,10 +238,8 @@ func (v *View) takeAnswer(p *peer, batch *wire.Posts, news *wire.PostsNews) {
 	if batch.Current {
 		w.current = batch.Read
 	}
-	for _, topic := range news.Done {
-		if c := w.topics[topic]; c != nil && batch.Read >= c.asked {
-			c.done = true
-		}
+	for topic, c := range w.topics {
+		c.done = c.done || batch.Read >= c.asked && (batch.CaughtUp || slices.Contains(news.Done, topic))
 	}
 	if news.Yours != nil && !v.hub {
 		v.author.resume(news.Yours)

@@ -144,7 +144,7 @@ func (m *Mesh) handshakeGap() time.Duration {
 func (m *Mesh) dialsAtOnce() bool {
 	outbox, _ := m.cfg.Phone.Outbox()
 	waiting := m.author.copied.Len() < outbox.Len()
-	return waiting && m.author.stuck || (waiting || m.isListed() || m.view.Subscribed()) && !m.hasHub()
+	return waiting && m.author.stuck || (waiting || m.isListed() || m.view.Subscribed() && !m.inRush()) && !m.hasHub()
 }
 
 // hasHub reports whether some other phone is this one's hub, and seems to be there still.

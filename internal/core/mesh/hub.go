@@ -162,6 +162,7 @@ func (m *Mesh) passReplies(holder *link, replies *wire.Replies) {
 func (m *Mesh) sendReplies(author *link) {
 	m.send(author, &wire.Replies{Replies: author.seat.replies})
 	author.seat.replies = nil
+	m.view.ShareTurn(author.viewRoute().Link)
 }
 
 // flushHub sends the next batch, if it is time. A hub that has been idle sends at once.

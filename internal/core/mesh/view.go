@@ -12,8 +12,12 @@ import (
 
 // This file lends the mesh's links to package live.
 
-// A phone subscribes between one and two times this long, for each phone of the site, after it has lost its server.
-const viewWaitPerPhone = 20 * time.Millisecond
+const (
+	// A phone subscribes between one and two times this long, for each phone of the site, after it has lost its server.
+	viewWaitPerPhone = 20 * time.Millisecond
+	// When it loses its hub, it waits for up to this long for each.
+	staggerPerPhone = 30 * time.Millisecond
+)
 
 // View is the phone's live view of what its colleagues write.
 func (m *Mesh) View() *live.View { return m.view }
@@ -41,8 +45,9 @@ func (m *Mesh) stepView() {
 	s := live.Situation{
 		Serverless: m.serverless(), Lag: m.author.lag, Congested: m.now < m.hub.congestedUntil,
 		IsMember: func(phone event.PhoneID) bool { return m.hub.memberOf(phone) != nil },
+		Stagger:  m.spread(m.perPhone(staggerPerPhone)),
 		Standby:  len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself
-		Rush:     m.now-m.servedAt < m.perPhone(viewWaitPerPhone)+m.spread(m.perPhone(viewWaitPerPhone)),
+		Rush:     m.inRush(),
 	}
 	byRank := func(a, b *link) int { return a.route.hub.Compare(b.route.hub) }
 	for _, l := range slices.SortedStableFunc(slices.Values(m.routes()), byRank) {
@@ -51,4 +56,10 @@ func (m *Mesh) stepView() {
 		}
 	}
 	m.view.Step(s)
+}
+
+// inRush reports whether the phone has only just lost its server. Handshakes and the first copies then need the air.
+func (m *Mesh) inRush() bool {
+	wait := m.perPhone(viewWaitPerPhone)
+	return m.now-m.servedAt < wait+m.spread(wait)
 }

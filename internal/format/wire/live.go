@@ -66,8 +66,9 @@ type Posts struct {
 	Fresh              int      // so many of the first posts are new; the rest are a backlog
 	More               bool     // more of the backlog waits for NextPosts
 	// Current says that no post is waiting for the receiver, apart from the backlogs of topics that are not yet Done.
-	Current bool
-	News    []byte // a PostsNews, compressed in a stream of its own; empty in most batches
+	Current  bool
+	CaughtUp bool   // every topic is done, whether or not it was named in Done
+	News     []byte // a PostsNews, compressed in a stream of its own; empty in most batches
 }
 
 // PostsNews is what a batch says besides its posts.
