@@ -30,7 +30,7 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 			}
 			return c.mayBeUnseenAfter(r, c.history[d])
 		})
-		if found < 0 || !r.Stands() || !showsPresence(r) && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
+		if found < 0 || !r.Stands() || !showsPresence(r) && !r.Admits() && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
 			continue
 		}
 		if !isVitals(r) { // see thinVitals
