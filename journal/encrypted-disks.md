@@ -57,7 +57,11 @@ Each file carries its phone's Shamir share, so the files that a rescue gathers a
 | Server's CPU, s | 19.4, 21.0, 21.8 | 20.1, 21.4, 22.4 |
 | Server's peak memory, MiB | 280, 306, 350 | 311, 311, 317 |
 
-From `kill -9` to the first stamp, at a small site of three phones on a busy machine, the median of seven was 0.48 s without and 0.50 s with, and the worst 0.52 s for both. Both mostly wait for a phone to dial again.
+The median is 2.2% slower, against a target of 2%. The ranges overlap, so three runs cannot tell the true cost from the target.
+In one profile on a busy machine, the encrypting layers took about 0.5 of the server's 25.9 CPU-seconds, with the file reads and writes beneath them.
+
+From `kill -9` to the first stamp, at a small site of three phones on a busy machine, the median of seven was 0.48 s without and 0.50 s with, and the worst 0.52 s for both. Both mostly waited for a phone to dial again.
+A locked server cannot read its ledger during that wait, so a phone now makes its first two redials sooner. That alone took the median of fourteen from 0.52 s to 0.24, and the worst from 0.59 to 0.29.
 
 ## What went wrong
 

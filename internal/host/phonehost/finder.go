@@ -16,8 +16,11 @@ import (
 const (
 	redialAfter  = 300 * time.Millisecond
 	redialJitter = 200 * time.Millisecond
-	longestRest  = 5 * time.Second
-	discoverGap  = time.Second
+	// quickRounds is how many gaps are shortened, to a quarter and then a half, after a good link has broken. A server
+	// that restarts can read nothing of its disk until a phone has given it the key.
+	quickRounds = 2
+	longestRest = 5 * time.Second
+	discoverGap = time.Second
 	// standbyAfter is how long a phone looks for its servers before it tries the standbys too. They are nearly always off.
 	// So an ordinary wake or restart costs no attempt there, and a browser, which slows down after many failures, has fewer.
 	standbyAfter = 2 * time.Second
@@ -36,6 +39,7 @@ type finder struct {
 	rests      map[string]rest
 	lost       time.Time // since when the phone has been looking for a server that accepts it; zero if it has yet to begin
 
+	quick int           // how many of the quick rounds are left
 	usual time.Duration // how long the last good dial took
 }
 
@@ -62,6 +66,9 @@ func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 	length := redialAfter
 	if trusted {
 		f.favourite = url
+		if !f.host.isAsleep() {
+			f.quick = quickRounds
+		}
 		length = max(0, length-lasted)
 		f.lost = time.Time{}
 	} else {
@@ -126,7 +133,8 @@ func (f *finder) find(ctx context.Context) *session {
 				}
 			}
 			first = false
-			round.Reset(transport.Pace(ctx, redialAfter+rand.N(redialJitter)))
+			round.Reset(transport.Pace(ctx, (redialAfter+rand.N(redialJitter))>>f.quick))
+			f.quick = max(0, f.quick-1)
 		}
 	}
 }
