@@ -57,7 +57,8 @@ func (s *Store) Version() int { return s.version }
 
 // Listing is what the phone tells a server that it carries.
 func (s *Store) Listing() *wire.Carrying {
-	m := &wire.Carrying{IDs: s.ids}
+	m := &wire.Carrying{Locks: s.sealedKeys()}
+	m.IDs = s.ids // only now, since reading the keys may have found damage
 	for i, it := range s.items {
 		if i == 0 || it.Term < m.Since {
 			m.Since = it.Term
@@ -211,23 +212,4 @@ func (s *Store) unpack(it Item) (stretch.Chain, error) {
 func (s *Store) TakeDamaged() (writes int) {
 	writes, s.damaged = s.damaged, 0
 	return writes
-}
-
-// Batch reads the first stretches that have any of some writes, to about the size of one batch of an outbox. It never ends
-// between two stretches that share an id, so rival writes reach a server together.
-func (s *Store) Batch(ids stretch.Ranges) (batch []stretch.Stretch) {
-	var taken stretch.Ranges
-	bytes := 0
-	for _, it := range s.meeting(ids) {
-		full := taken.Len() >= wire.MaxBatch || bytes >= wire.MaxBatchBytes
-		if full && !taken.Overlaps(it.IDs) || bytes >= wire.MaxCarriedBytes {
-			break
-		}
-		if st, err := s.Read(it); err == nil {
-			batch = append(batch, st)
-			taken = taken.Union(stretch.Ranges{it.IDs})
-			bytes += int(it.BodyBytes)
-		}
-	}
-	return batch
 }

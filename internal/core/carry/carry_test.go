@@ -28,15 +28,30 @@ func arrival(phone event.PhoneID, previous event.Hash, from, to uint32, drug str
 	return carry.Arrival{Packed: chain.Pack(), Chain: chain}
 }
 
+// answer opens what the store would send a server.
+func answer(t *testing.T, s *carry.Store, ids stretch.Ranges) []stretch.Chain {
+	t.Helper()
+	m := s.Answer(ids, nil)
+	chains := m.Bundle.Open(trust.Key{}, map[event.PhoneID]trust.Key{1: secret.Key()})
+	if len(chains) != len(m.Bundle.Stretches) {
+		t.Fatalf("%d of a bundle's %d stretches open", len(chains), len(m.Bundle.Stretches))
+	}
+	for _, st := range m.Stretches {
+		chain, err := st.Open(trust.Key{}, secret.Key())
+		if err != nil {
+			t.Fatal(err)
+		}
+		chains = append(chains, chain)
+	}
+	return chains
+}
+
 // readBack names the writes that the store can give under their author's signature.
 func readBack(t *testing.T, s *carry.Store) (ids stretch.Ranges) {
 	t.Helper()
-	for batch := s.Batch(s.IDs()); len(batch) > 0; batch = s.Batch(s.IDs().Minus(ids)) {
-		for _, st := range batch {
-			if _, err := st.Open(trust.Key{}, secret.Key()); err != nil {
-				t.Fatal(err)
-			}
-			ids = ids.Union(stretch.Ranges{st.IDs})
+	for chains := answer(t, s, s.IDs()); len(chains) > 0; chains = answer(t, s, s.IDs().Minus(ids)) {
+		for _, chain := range chains {
+			ids = ids.Union(stretch.Ranges{chain.IDs()})
 		}
 	}
 	return ids
@@ -89,7 +104,7 @@ func TestRivalsAreBothKeptAndSentTogether(t *testing.T) {
 		t.Fatal("it vouched for different writes, with no room for them")
 	}
 	s.Add(arrival(1, event.Hash{}, 2, 3, "ketamine"), ample)
-	if list := s.Listing(); list.Rivals.Len() != 2 || len(s.Batch(list.Rivals)) != 2 {
+	if list := s.Listing(); list.Rivals.Len() != 2 || len(answer(t, s, list.Rivals)) != 2 {
 		t.Fatalf("it lists %+v", list)
 	}
 }
@@ -140,5 +155,17 @@ func TestWritesOfBrokenChainsAreJoined(t *testing.T) {
 	}
 	if got := readBack(t, s); got.Len() != 3000 || len(s.Items()) > 10 {
 		t.Fatalf("it has %v in %d records", got, len(s.Items()))
+	}
+}
+
+func TestAJoinedStretchIsAsOldAsItsOldestWrite(t *testing.T) {
+	s := carry.Open(memstore.New())
+	for n := uint32(1); n <= 16; n++ {
+		a := arrival(1, event.Hash{}, n, n, "morphine")
+		a.Wall, a.Term = int64(1000+n), event.Term(10+n)
+		s.Add(a, ample)
+	}
+	if items := s.Items(); len(items) != 1 || items[0].Taken != 1001 || items[0].Term != 11 {
+		t.Fatalf("it has %+v", items)
 	}
 }

@@ -19,6 +19,7 @@ type Label struct {
 	Taken          int64      // when its oldest write came, by the holder's clock in Unix milliseconds
 	Term           event.Term // the highest that the holder knew of then
 	Locked         bool       // only a server can read it
+	Key            [8]byte    // the start of the sealed key, if it is locked
 	Rival          bool       // another stretch here has a different write under one of its ids
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // A write that came alone takes some 500 bytes, and about 26 in a long stretch. So short stretches are joined each time that
-// they add up to one of these lengths. No write is then compressed more than four times.
-var joinedLengths = []int{16, 256, 1024, 2048}
+// they add up to one of these lengths. No write is then compressed more than five times.
+var joinedLengths = []int{16, 64, 256, 1024, 2048}
 
 // joinUpTo joins a stretch to the short ones that lead up to it, if together they are long enough.
 func (s *Store) joinUpTo(last Item) {
@@ -25,7 +25,9 @@ func (s *Store) joinUpTo(last Item) {
 		if !ok {
 			return
 		}
-		last = s.replace(parts, itemOf(chain), pack.Record(chain.Pack()))
+		joined := itemOf(chain)
+		joined.Taken, joined.Term = last.Taken, last.Term
+		last = s.replace(parts, joined, pack.Record(chain.Pack()))
 	}
 }
 

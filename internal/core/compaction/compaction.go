@@ -57,6 +57,8 @@ type Load struct {
 	BacklogComing bool // outboxes are being stamped, and need every core
 	BacklogUnsafe bool // some of the backlog has yet to be copied
 	TermDurable   bool // the opening of the open term is known to be on disk
+	// Wanted reports whether the copies of a page are waiting for it. In a rebuild, no other page is made.
+	Wanted func(page event.Span) bool
 }
 
 // New returns a Compactor that will look at every stored page, with so many jobs at once at most.
@@ -110,6 +112,9 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 		}
 		if !h.Opened(page.Term) || page == h.Filling() {
 			return true
+		}
+		if load.Rebuilding && !load.Wanted(page) {
+			return false
 		}
 		stretches := h.Loose(page)
 		sliced := joinable(h, page)

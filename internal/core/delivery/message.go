@@ -51,6 +51,22 @@ func Remnants(from ...Source) Message {
 	}}
 }
 
+// Convert is a message that asks a holder to keep the runs of some outlines. The indexes of some sources go ahead of those.
+func Convert(earlier []Source, outlines []func() (run.Outline, error)) Message {
+	return Message{Build: func() (wire.Message, error) {
+		runs, err := runsOf(earlier)
+		m := &wire.Convert{Earlier: runs}
+		for _, source := range outlines {
+			outline, err := source()
+			if err != nil {
+				return nil, err
+			}
+			m.Outlines = append(m.Outlines, outline)
+		}
+		return m, err
+	}}
+}
+
 func runsOf(from []Source) (all []run.Run, err error) {
 	for _, src := range from {
 		runs, err := src.Runs()

@@ -1,93 +1,256 @@
 package holders
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/outboxes"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
 const (
-	// In a rebuild, authors get this long to dial before their writes are asked of others. They would be sent twice.
+	// In a rebuild, authors get this long to dial before their writes are asked of others. Only an author can say which of
+	// its writes come first.
 	authorGrace = time.Second
 	// A carried write may have been stamped by the last server, so it waits this long at most for that server's tail.
 	tailPatience = 3 * time.Second
-	// No more batches than this are on their way at once, so that keepers can name them as fast as they are stamped.
+	// No more answers than this are on their way, or waiting to be stamped.
 	maxAsks = 8
+	// An ask takes no more authors once it has this many writes. Twice as many would compress 6% better.
+	askWrites = 4096
 )
 
-// An Ask is one request to a holder, for writes of one author.
+// asking is what Next remembers.
+type asking struct {
+	// crew is the holders of the long ranges that are being asked for. Holders keep a run only once earlier ones are named, so each
+	// change of crew costs a round trip.
+	crew       []*holder
+	idle       bool          // there was nothing to ask for, and nothing has changed since
+	progressAt time.Duration // when a carried write was last stamped
+	delivered  []Delivery    // checked, and waiting to be stamped
+}
+
+// An Ask is one request to a holder.
 type Ask struct {
 	From *clients.Session
 	IDs  stretch.Ranges
+
+	ordered stretch.Ranges // those of them whose authors are here, and will send any that the holder skips
 }
 
-// Author is the phone whose writes are asked for.
-func (a *Ask) Author() event.PhoneID { return a.IDs[0].Phone }
+// A need is an author's next writes, and the copies that start with them on holders that may be asked.
+type need struct {
+	author *author
+	ids    stretch.Range
+	writes int // how many of them three holders have
+	copies []carried
+}
 
 // Any reports whether some phone carries anything.
 func (b *Books) Any() bool { return len(b.holders) > 0 }
 
 // Next chooses what to ask for with a turn on the air, and notes that it has been. It returns nil if there is nothing.
 func (b *Books) Next(turn outboxes.Turn) *Ask {
-	var ready []*holder
-	var busyAuthors []event.PhoneID
-	var ranges []stretch.Range
-	for _, h := range b.holders {
-		if h.ask != nil && !h.ask.From.Stalled {
-			busyAuthors = append(busyAuthors, h.ask.Author())
-		}
-		if len(h.wanted) > 0 && b.inReach(h) && !b.putOff(h, turn) {
-			ready = append(ready, h)
-			ranges = append(ranges, h.wanted...)
-		}
-	}
-	ready = slices.DeleteFunc(ready, func(h *holder) bool { return h.ask != nil || !turn.OnMedium(h.client) })
-	if len(ready) == 0 || len(busyAuthors) >= maxAsks {
+	if b.asking.idle {
 		return nil
 	}
-	for wanted := stretch.RangesOf(ranges...); len(wanted) > 0; {
-		ofAuthor := wanted.Of(wanted[0].Phone)
-		wanted = wanted[len(ofAuthor):]
-		if slices.Contains(busyAuthors, ofAuthor[0].Phone) {
-			continue
+	b.asking.idle = true
+	free := func(h *holder) bool {
+		if h.ask == nil && !turn.OnMedium(h.client) {
+			b.asking.idle = false // another medium's turn may do
+			return false
 		}
-		if h := fastestWith(ready, ofAuthor[0].At(ofAuthor[0].From)); h != nil {
-			h.ask = &Ask{From: h.session, IDs: unbrokenStart(ofAuthor, h.wanted)}
-			return h.ask
+		return h.ask == nil
+	}
+	if b.asks() >= maxAsks {
+		return nil
+	}
+	needs, others := b.needs(turn)
+	if !slices.ContainsFunc(needs, func(n need) bool { return n.heldBy(b.asking.crew) }) {
+		needs = append(needs, others...)
+	}
+	for i, n := range needs {
+		if source := n.source(free); source != nil {
+			return b.start(source, b.gather(source, needs[i:]))
+		}
+	}
+	for _, h := range b.holders {
+		if rivals := h.unseenRivals().Minus(b.filling); len(rivals) > 0 && b.mayAsk(h, nil, turn) && free(h) {
+			return b.start(h, &Ask{IDs: rivals})
 		}
 	}
 	return nil
 }
 
-// putOff reports whether a holder is better asked a little later.
-func (b *Books) putOff(h *holder, turn outboxes.Turn) bool {
-	waited := b.now() - h.listedAt
-	return h.waitUntil != 0 && waited < authorGrace ||
-		waited < tailPatience && turn.TailComing() ||
-		turn.HistoryComing() && b.outdated(h)
+func (b *Books) start(h *holder, ask *Ask) *Ask {
+	ask.From = h.session
+	h.ask = ask
+	b.asking.idle = false
+	return ask
 }
 
-func fastestWith(holders []*holder, id event.ID) (best *holder) {
-	for _, h := range holders {
-		if h.wanted.Has(id) && (best == nil || best.client.Slow() && !h.client.Slow()) {
-			best = h
+func (h *holder) answering() bool { return h.ask != nil && !h.ask.From.Stalled }
+
+// Asking reports whether any holder has been asked for writes that are not yet stamped.
+func (b *Books) Asking() bool { return b.asks() > 0 }
+
+func (b *Books) asks() (n int) {
+	for _, h := range b.holders {
+		if h.answering() {
+			n++
 		}
 	}
-	return best
+	return n
 }
 
-// unbrokenStart is the first of the wanted writes, up to the first that a holder lacks. It has the very first.
-func unbrokenStart(wanted, has stretch.Ranges) stretch.Ranges {
-	n := slices.IndexFunc(wanted, func(r stretch.Range) bool { return !has.Covers(r) })
-	switch n {
-	case -1:
-		return wanted
-	case 0:
-		return wanted.Intersect(has)[:1]
+// asked reports whether some holder is sending writes of an author.
+func (b *Books) asked(author event.PhoneID) bool {
+	return slices.ContainsFunc(b.author(author).copies, func(c carried) bool { return c.by.answering() && len(c.by.ask.IDs.Of(author)) > 0 })
+}
+
+// needs lists what could be asked for now: those that suit the crew, and the others. In each, authors that staff are
+// waiting on come first.
+func (b *Books) needs(turn outboxes.Turn) (suited, others []need) {
+	var all []need
+	for _, a := range b.authors {
+		if n := b.needOf(a, turn); len(n.copies) > 0 {
+			all = append(all, n)
+		}
 	}
-	return wanted[:n]
+	slices.SortStableFunc(all, func(x, y need) int { return cmp.Compare(x.awaited(), y.awaited()) })
+	for _, n := range all {
+		if n.suits(b.asking.crew) {
+			suited = append(suited, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return suited, others
+}
+
+// needOf starts where an author says, if it is here. Otherwise it starts with the first of its writes that can be had.
+func (b *Books) needOf(a *author, turn outboxes.Turn) need {
+	n := need{author: a}
+	wanted := b.wanted.Of(a.phone)
+	if a.expected != nil {
+		wanted = stretch.Ranges{a.expected.IDs}
+	}
+	if len(wanted) == 0 || b.asked(a.phone) {
+		return n
+	}
+	var offered []stretch.Range
+	for _, c := range a.copies {
+		if wanted.Overlaps(c.ids) && b.mayAsk(c.by, a.expected, turn) {
+			n.copies = append(n.copies, c)
+			offered = append(offered, c.ids)
+		}
+	}
+	if len(offered) == 0 {
+		return n
+	}
+	n.ids = wanted.Intersect(stretch.RangesOf(offered...))[0]
+	first := n.ids.At(n.ids.From)
+	if a.expected != nil && (first.Counter != a.expected.IDs.From || b.filling.Has(first)) {
+		return need{}
+	}
+	n.copies = slices.DeleteFunc(n.copies, func(c carried) bool { return !c.ids.Has(first) })
+	// A holder that has only the start of what three others have would leave a remainder to be asked for.
+	reach := min(reachOf(n.copies, min(len(n.copies), event.SafeCopies)), n.ids.To)
+	n.writes = int(reach-first.Counter) + 1
+	n.copies = slices.DeleteFunc(n.copies, func(c carried) bool { return c.ids.To < reach-(reach-first.Counter)/4 })
+	return n
+}
+
+// reachOf is the last counter that so many of some copies have.
+func reachOf(copies []carried, many int) uint32 {
+	ends := make([]uint32, len(copies))
+	for i, c := range copies {
+		ends[i] = c.ids.To
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-many]
+}
+
+// mayAsk reports whether a holder can be asked now for an author's writes. The head is nil unless the author is here.
+func (b *Books) mayAsk(h *holder, head *outboxes.Head, turn outboxes.Turn) bool {
+	waited := b.now() - h.listedAt
+	switch {
+	case !b.inReach(h), head == nil && h.waitUntil != 0 && waited < authorGrace:
+		return false
+	case turn.HistoryComing() && h.outdated:
+		if turn.TailComing() { // the writes are probably in that, so their authors should not give up and send them
+			b.asking.progressAt = b.now()
+		}
+		return false
+	}
+	mayHaveStamp := head == nil || head.Resent
+	return !mayHaveStamp || waited >= tailPatience || !turn.TailComing()
+}
+
+// source picks a free holder of the need. A slow one will do only if no fast one has it.
+func (n need) source(free func(*holder) bool) *holder {
+	anyFast := slices.ContainsFunc(n.copies, func(c carried) bool { return !c.by.client.Slow() })
+	// The first holders are the ones that are chosen to keep the runs, which takes them some work.
+	for _, c := range slices.Backward(n.copies) {
+		if (!anyFast || !c.by.client.Slow()) && free(c.by) {
+			return c.by
+		}
+	}
+	return nil
+}
+
+// heldBy reports whether enough of a crew have the need to make it safe.
+func (n need) heldBy(crew []*holder) bool {
+	held := 0
+	for _, c := range n.copies {
+		if slices.Contains(crew, c.by) {
+			held++
+		}
+	}
+	return held >= event.SafeCopies
+}
+
+// suits reports whether a need can be stamped among a crew's with no wait for other holders. A short one can, since its
+// index is sent anyway.
+func (n need) suits(crew []*holder) bool {
+	return n.writes < replication.LeastWithheld || n.heldBy(crew)
+}
+
+// awaited is since when staff have been waiting on the need's author, or for ever from now.
+func (n need) awaited() time.Duration {
+	if head := n.author.expected; head != nil && head.Awaited != 0 {
+		return head.Awaited
+	}
+	return math.MaxInt64
+}
+
+// gather makes an ask of the first need, and of as many others as the same holders carry. It takes each as far as the
+// source has it, since a stretch can be checked only up to its end.
+func (b *Books) gather(source *holder, needs []need) *Ask {
+	if !needs[0].suits(b.asking.crew) {
+		b.asking.crew = nil
+		for _, c := range needs[0].copies {
+			b.asking.crew = append(b.asking.crew, c.by)
+		}
+	}
+	var all, ordered []stretch.Range
+	writes := 0
+	for i, n := range needs {
+		own := slices.IndexFunc(n.copies, func(c carried) bool { return c.by == source })
+		if own < 0 || writes >= askWrites || i > 0 && !n.suits(b.asking.crew) {
+			continue
+		}
+		n.ids.To = min(n.ids.To, n.copies[own].ids.To)
+		writes += n.ids.Len()
+		all = append(all, n.ids)
+		if n.author.expected != nil {
+			ordered = append(ordered, n.ids)
+		}
+	}
+	return &Ask{IDs: stretch.RangesOf(all...), ordered: stretch.RangesOf(ordered...)}
 }

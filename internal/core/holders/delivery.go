@@ -2,6 +2,7 @@ package holders
 
 import (
 	"crypto/ecdh"
+	"slices"
 	"time"
 
 	"lifeboat/internal/format/stretch"
@@ -13,26 +14,27 @@ import (
 // A holder whose answer was of no use is asked again after this long. Its disk may have failed only for a moment.
 const retryAfter = 5 * time.Second
 
-// Keys are what it takes to open one author's stretches.
+// Keys are what it takes to open some authors' stretches.
 type Keys struct {
 	Site     trust.Key
-	Author   *trust.Key // nil if the author is on no roster
+	Authors  map[event.PhoneID]trust.Key // those that are on the roster
 	Handover *ecdh.PrivateKey
 }
 
 // Open unlocks a stretch, and checks that its author signed it. It may run on any goroutine.
 func (k Keys) Open(s stretch.Stretch) (stretch.Chain, error) {
-	if k.Author == nil {
+	author, known := k.Authors[s.IDs.Phone]
+	if !known {
 		return stretch.Chain{}, stretch.ErrForged
 	}
 	s, err := s.Unlock(k.Handover)
 	if err != nil {
 		return stretch.Chain{}, err
 	}
-	return s.Open(k.Site, *k.Author)
+	return s.Open(k.Site, author)
 }
 
-// A Delivery is the writes in a holder's answer that their author signed.
+// A Delivery is the writes in a holder's answer that their authors signed.
 type Delivery struct {
 	Ask    *Ask
 	Events []event.Event
@@ -40,24 +42,59 @@ type Delivery struct {
 
 // Open checks a holder's answer, and keeps the writes that were asked for. It may run on any goroutine.
 func (a *Ask) Open(answer *wire.Carried, keys Keys) Delivery {
-	d := Delivery{Ask: a}
+	chains := answer.Bundle.Open(keys.Site, keys.Authors)
 	bytes := 0
 	for _, s := range answer.Stretches {
-		if s.IDs.Phone != a.Author() || bytes >= 2*wire.MaxCarriedBytes {
+		if bytes >= 2*wire.MaxCarriedBytes {
 			break
 		}
 		chain, err := keys.Open(s)
 		if err != nil {
 			bytes += stretch.MaxBytes // so that few bad stretches are worked on
+			continue
 		}
-		for _, e := range chain.Events {
-			bytes += event.EntryWeight + len(e.Body)
-			if a.IDs.Has(e.ID) {
-				d.Events = append(d.Events, e)
-			}
+		bytes += event.EntryWeight*len(chain.Events) + chain.BodyBytes()
+		chains = append(chains, chain)
+	}
+	slices.SortStableFunc(chains, func(x, y stretch.Chain) int { return x.Events[0].ID.Compare(y.Events[0].ID) })
+	wanted := a.IDs.Minus(a.afterHoles(chains))
+	d := Delivery{Ask: a, Events: make([]event.Event, 0, min(wanted.Len(), 2*askWrites))}
+	for _, chain := range chains {
+		ids := chain.IDs()
+		for _, r := range (stretch.Ranges{ids}).Intersect(wanted) {
+			d.Events = append(d.Events, chain.Events[r.From-ids.From:][:r.Len()]...)
 		}
 	}
 	return d
+}
+
+// afterHoles is the writes that would overtake one which the holder has skipped, and which its author can send.
+func (a *Ask) afterHoles(chains []stretch.Chain) (late stretch.Ranges) {
+	ranges := make([]stretch.Range, len(chains))
+	for i, chain := range chains {
+		ranges[i] = chain.IDs()
+	}
+	got := stretch.RangesOf(ranges...)
+	for _, r := range a.ordered {
+		if holes := (stretch.Ranges{r}).Minus(got); len(holes) > 0 {
+			r.From = holes[0].From
+			late = append(late, r)
+		}
+	}
+	return late
+}
+
+// Delivered takes the result of Open.
+func (b *Books) Delivered(d Delivery) { b.asking.delivered = append(b.asking.delivered, d) }
+
+// NextDelivery removes the oldest that is waiting to be stamped. The caller must give it to Take.
+func (b *Books) NextDelivery() (d Delivery, ok bool) {
+	if len(b.asking.delivered) == 0 {
+		return d, false
+	}
+	d = b.asking.delivered[0]
+	b.asking.delivered = slices.Delete(b.asking.delivered, 0, 1)
+	return d, true
 }
 
 // An Outcome is what a server did with one carried write.
@@ -105,14 +142,18 @@ func (b *Books) Take(d Delivery, take func(e event.Event, hasRival bool) Outcome
 		h.retryAt = b.now() + retryAfter
 	}
 	h.rivalsSeen = h.rivalsSeen.Union(taken.Intersect(h.list.Rivals).Minus(b.filling))
-	for _, other := range b.holders {
-		other.wanted = other.wanted.Minus(taken)
+	b.wanted = b.wanted.Minus(taken)
+	for _, r := range d.Ask.IDs {
+		b.author(r.Phone).expected = nil
 	}
-	b.stale = true
+	b.stale, b.asking.idle = true, false
 }
 
 // Note records what became of a carried write, whether it came over a link or in a file.
 func (b *Books) Note(e *event.Event, outcome Outcome) {
+	if outcome == Stamped {
+		b.asking.progressAt = b.now()
+	}
 	switch outcome {
 	case ForReview:
 		b.forReview.Add(e.ID)

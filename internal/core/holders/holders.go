@@ -1,7 +1,7 @@
 // Package holders gets back the writes that phones have carried for each other, and releases them once those are safe.
 //
-// A holder lists what it carries by id. What the server lacks of that, the holder owes. Nearly always the author turns up
-// too and sends its own outbox, which pays the debt. A holder is asked only for the rest.
+// A holder lists what it carries by id. What the server lacks of that, the holder owes. Holders are asked even for the writes
+// of authors who are here: a few fast phones then send everything, in large and well-compressed answers.
 //
 // Its invariants:
 //  1. A holder counts as heard only while it owes nothing. So "whole" covers every write on a heard phone, whoever made it,
@@ -29,6 +29,8 @@ import (
 
 const (
 	reviewEvery = 50 * time.Millisecond
+	// A review takes longer the more ranges are listed, so each adds this much to the time between two.
+	reviewPause = 2 * time.Microsecond
 	// A rebuild waits at most this long for one holder, over all of its connections.
 	holderPatience = 30 * time.Second
 )
@@ -38,9 +40,18 @@ type Books struct {
 	clock   *sitetime.Clock
 	history *history.History
 
-	holders    []*holder // those that carry anything, in order of their first lists
-	stale      bool      // a list has come since the last Review
-	reviewedAt time.Duration
+	holders  []*holder // those that carry anything, in order of their first lists
+	stale    bool      // a list has come since the last Review
+	reviewAt time.Duration
+
+	// These are worked out from the lists: see authors.go.
+	indexed bool
+	carried stretch.Ranges // by anybody
+	authors []*author      // in order of their phones
+	copies  int            // how many ranges the lists have in all
+
+	wanted stretch.Ranges // what is owed, less what is coming some other way
+	asking asking
 
 	placed    placed
 	forReview stretch.Ranges // the server has stored these for review
@@ -61,8 +72,9 @@ type holder struct {
 	waitUntil time.Duration // the site waits for it until then
 	retryAt   time.Duration // its last answer was of no use, and it is not asked before then
 
-	wanted     stretch.Ranges // what it owes, less what is coming some other way
-	ask        *Ask           // nil unless it has been asked for some of that
+	outdated   bool // as of the last Review
+	hasWanted  bool // at the last Review it had something to be asked for
+	ask        *Ask // nil unless it has been asked for some of that
 	rivalsSeen stretch.Ranges
 	released   stretch.Ranges // what it has been told to drop since its last list
 }
@@ -84,7 +96,8 @@ func (b *Books) find(client *clients.Client) *holder {
 // Listed takes a phone's word on all that it carries. A phone is late if the rebuild is over, and the site then does not
 // wait for it.
 func (b *Books) Listed(c *clients.Session, list *wire.Carrying, late bool) error {
-	if !list.IDs.Valid() || !list.Rivals.Valid() || max(len(list.IDs), len(list.Rivals)) > wire.MaxCarriedRanges || c.Client.Mirror != nil {
+	if !list.IDs.Valid() || !list.Rivals.Valid() || max(len(list.IDs), len(list.Rivals)) > wire.MaxCarriedRanges ||
+		len(list.Locks) > wire.MaxLocks || c.Client.Mirror != nil {
 		return errors.New("an impossible list of carried writes")
 	}
 	if len(list.IDs) == 0 {
@@ -101,22 +114,26 @@ func (b *Books) Listed(c *clients.Session, list *wire.Carrying, late bool) error
 	}
 	h.session, h.list, h.released = c, list, nil
 	b.placed.find(b.history, list.IDs)
-	c.Client.Owes = len(b.owed(h)) > 0
-	b.stale = true
+	c.Client.Owes = h.owes(b.lacked(list.IDs))
+	b.stale, b.indexed = true, false
 	return nil
 }
 
 // Reported follows a phone's first report in a term. A phone that has sent no list ahead of that carries nothing.
-func (b *Books) Reported(c *clients.Session) {
-	if h := b.find(c.Client); h != nil && h.session != c {
-		b.forget(c.Client)
+// It returns the sealed keys of the phone's locked stretches.
+func (b *Books) Reported(c *clients.Session) []stretch.SealedKey {
+	if h := b.find(c.Client); h != nil && h.session == c {
+		return h.list.Locks
 	}
+	b.forget(c.Client)
+	return nil
 }
 
 // Reset gives up on what a session was asked for, at the end of its connection or of the term.
 func (b *Books) Reset(c *clients.Session) {
 	if h := b.find(c.Client); h != nil && h.ask != nil && h.ask.From == c {
 		h.ask = nil
+		b.asking.idle = false
 	}
 }
 
@@ -131,7 +148,7 @@ func (b *Books) RosterChanged() {
 	b.forReview = b.forReview.Minus(reinstated)
 	b.stale = true
 	for _, h := range b.holders {
-		h.client.Owes = len(b.owed(h)) > 0
+		h.client.Owes = h.owes(b.lacked(h.list.IDs))
 	}
 }
 
@@ -141,39 +158,61 @@ func (b *Books) trusts(author event.PhoneID) bool {
 }
 
 func (b *Books) forget(client *clients.Client) {
-	b.holders = slices.DeleteFunc(b.holders, func(h *holder) bool { return h.client == client })
+	if gone := b.find(client); gone != nil {
+		b.holders = slices.DeleteFunc(b.holders, func(h *holder) bool { return h == gone })
+		gone.list = &wire.Carrying{}
+		b.indexed = false
+	}
 	client.Owes = false
 }
 
-// owed is the ids of the writes that a holder has and the server lacks. Where it has two under one id, the server cannot know
-// which it lacks until it has seen both.
-func (b *Books) owed(h *holder) stretch.Ranges {
-	return h.list.IDs.Minus(b.placed.ids).Minus(b.forReview).Union(h.list.Rivals.Minus(h.rivalsSeen))
+// lacked is those of some writes that the server has neither in its history nor for review.
+func (b *Books) lacked(ids stretch.Ranges) stretch.Ranges {
+	return ids.Minus(b.placed.ids).Minus(b.forReview)
 }
 
-// Review works out what each holder owes. It is told whether holes are being filled, and can ask whether an author's own
-// outbox is on its way. It reports whether there is anything to ask for.
-func (b *Books) Review(filling bool, outboxComing func(author event.PhoneID) bool) (anyWanted bool) {
-	if len(b.holders) == 0 || b.now()-b.reviewedAt < reviewEvery {
+// owes reports whether a holder has any of the writes that the server lacks. Where it has two under one id, the server
+// cannot know which it lacks until it has seen both.
+func (h *holder) owes(lacked stretch.Ranges) bool {
+	return h.hasAny(lacked) || len(h.unseenRivals()) > 0
+}
+
+func (h *holder) hasAny(ids stretch.Ranges) bool {
+	return slices.ContainsFunc(ids, h.list.IDs.Overlaps)
+}
+
+func (h *holder) unseenRivals() stretch.Ranges { return h.list.Rivals.Minus(h.rivalsSeen) }
+
+// Review works out what each holder owes, if that is due, and reports whether it was. It is told whether holes are being
+// filled, and can ask whether the site is waiting for an author's own outbox. The caller must then call Expect for each
+// of those authors that has listed its writes.
+func (b *Books) Review(filling bool, outboxComing func(author event.PhoneID) bool) (reviewed bool) {
+	if b.now() < b.reviewAt {
 		return false
 	}
-	b.stale, b.reviewedAt = false, b.now()
+	b.index()
+	b.stale, b.asking.idle = false, false
+	b.reviewAt = b.now() + reviewEvery + time.Duration(b.copies)*reviewPause
 	if !filling {
 		b.filling = nil
 	}
+	b.placed.find(b.history, b.carried)
+	lacked := b.lacked(b.carried)
+	b.wanted = slices.DeleteFunc(lacked.Minus(b.filling), func(r stretch.Range) bool { return outboxComing(r.Phone) })
 	for _, h := range b.holders {
-		b.placed.find(b.history, h.list.IDs)
-		owed := b.owed(h)
-		h.client.Owes = len(owed) > 0
-		h.wanted = slices.DeleteFunc(owed.Minus(b.filling), func(r stretch.Range) bool { return outboxComing(r.Phone) })
-		anyWanted = anyWanted || len(h.wanted) > 0 && b.inReach(h)
+		h.client.Owes = h.owes(lacked)
+		h.outdated = b.outdated(h)
+		h.hasWanted = h.hasAny(b.wanted) || len(h.unseenRivals().Minus(b.filling)) > 0
 	}
-	return anyWanted
+	for _, a := range b.authors {
+		a.expected = nil
+	}
+	return true
 }
 
 func (b *Books) inReach(h *holder) bool {
 	c := h.session
-	return !c.Closed && !c.Stalled && c.MaySubmit() && b.now() >= h.retryAt
+	return len(h.list.IDs) > 0 && !c.Closed && !c.Stalled && c.MaySubmit() && b.now() >= h.retryAt
 }
 
 // Coming reports whether the site is waiting for any holder.
@@ -185,7 +224,7 @@ func (b *Books) NewsComing() bool {
 }
 
 func (b *Books) coming(h *holder) bool {
-	return h.client.Owes && (b.stale || len(h.wanted) > 0) && b.inReach(h) && b.now() < h.waitUntil
+	return h.client.Owes && (b.stale || h.hasWanted) && b.inReach(h) && b.now() < h.waitUntil
 }
 
 // outdated reports whether a server has led since a holder took its writes, and some of what that stamped is still unknown.

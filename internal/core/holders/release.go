@@ -23,15 +23,11 @@ func (b *Books) Releases(unsafe func(event.Spans) event.Spans, reviewKeepsLeaver
 		return nil
 	}
 	b.releasedAt = b.now()
-	var carried []stretch.Range
-	for _, h := range b.holders {
-		carried = append(carried, h.list.IDs...)
-	}
-	all := stretch.RangesOf(carried...)
-	b.placed.prune(b.history, all)
-	b.placed.find(b.history, all)
-	positions := b.placed.positions()
-	safe := b.placed.among(positions.Minus(unsafe(positions)))
+	b.index()
+	b.placed.prune(b.history, b.carried)
+	b.placed.find(b.history, b.carried)
+	positions := b.placed.lots.Positions()
+	safe := b.placed.lots.Among(positions.Minus(unsafe(positions))).IDs()
 	for _, h := range b.holders {
 		if c := h.session; c.Closed || !c.Fenced && !h.client.Member.Revoked {
 			continue

@@ -17,6 +17,9 @@ const (
 	// Holders that go off shift look lost. So that each change of shift does not copy the whole outage again, a write that
 	// has had this many holders gets more only if those in reach would no longer make it copied.
 	plentyOfHolders = 10
+	// As an outage begins, phones try many hubs, and so many crews. Up to this many writes are offered again to the crew
+	// that the phone has settled on, so that a server can get its whole backlog from there.
+	mostStrays = 64
 )
 
 // copies is which of the phone's own writes each other enrolment holds.
@@ -59,6 +62,9 @@ func (m *Mesh) copiedAmong(held copies) stretch.Ranges {
 // wellCopied is the writes that need no more holders.
 func (m *Mesh) wellCopied(held copies) stretch.Ranges {
 	well := m.spreadOver(held, wantedCopies, wantedWards)
+	if len(m.author.tally.holdings) > crewSize {
+		well = well.Minus(m.strays(well, held))
+	}
 	if len(m.author.tally.holdings) < plentyOfHolders {
 		return well
 	}
@@ -67,6 +73,17 @@ func (m *Mesh) wellCopied(held copies) stretch.Ranges {
 		ever = append(ever, h.IDs)
 	}
 	return well.Union(stretch.InAtLeast(plentyOfHolders, ever).Intersect(m.copiedAmong(held)))
+}
+
+// strays is those of some writes that the phone's main holders lack, if they are few.
+func (m *Mesh) strays(writes stretch.Ranges, held copies) (strays stretch.Ranges) {
+	for _, holder := range m.author.tally.holders()[:wantedCopies-1] {
+		strays = strays.Union(writes.Minus(held[holder]))
+	}
+	if n := strays.Len(); n > mostStrays || 3*n > writes.Len() {
+		return nil
+	}
+	return strays
 }
 
 // Copied names the phone's own writes that have been copied. It may include some that have since left the outbox.

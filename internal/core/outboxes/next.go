@@ -32,7 +32,7 @@ func (b *Outboxes) Next(turn Turn) (next *clients.Session) {
 		case o.state == sending && c.Client.Slow(): // its writes come too slowly to outrun the keepers
 		case o.state == sending:
 			coming += min(o.owed, wire.MaxBatch)
-		case o.kind() != turn.Kind || !turn.OnMedium(c.Client):
+		case o.kind() != turn.Kind || o.listing.leftToHolders() || !turn.OnMedium(c.Client):
 		case c.NoRoom && turn.HistoryComing(): // it has not declared which of its writes have a stamp that is on its way
 		case next != nil && !b.sooner(c, next):
 		case !b.putOff(o, turn):

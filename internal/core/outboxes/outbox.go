@@ -21,8 +21,10 @@ const (
 // An outbox is what the server knows of one session's writes. Its times are by the monotonic clock.
 type outbox struct {
 	state    state
-	more     bool          // the phone has said that another batch waits behind the one that it is sending
-	owed     int           // of the writes that it declared in its first report, how many have yet to come
+	more     bool // the phone has said that another batch waits behind the one that it is sending
+	owed     int  // of the writes that it declared in its first report, how many have yet to come
+	listing  listing
+	unlisted int           // how many of those with no receipt it did not list
 	stamped  event.Spans   // the positions that it declared as stamped and not yet safe
 	declared time.Duration // when it made that report
 	awaited  time.Duration // since when staff have been waiting for a write that is behind these; zero if none are
@@ -67,6 +69,7 @@ func (o *outbox) took(writes int, more bool) (heard bool) {
 	o.owed -= writes
 	if !more || o.owed < 0 {
 		o.owed = 0
+		o.listing.ids = nil
 	}
 	switch {
 	case more || o.more:

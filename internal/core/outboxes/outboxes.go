@@ -4,7 +4,7 @@
 // After a server has been lost every phone has such a backlog, and together they would jam the channel.
 //
 // Its invariants:
-//  1. A phone is heard only when all that it declared in its first report of the term has come.
+//  1. A phone is heard only when all that it declared in its first report of the term has come, from it or from holders.
 //  2. A phone has one batch on its way at most, so its writes are stamped in the order that it made them.
 //  3. A write cannot be stamped before its phone's backlog, so the outboxes that staff are waiting on go first.
 //  4. The site never waits long for one outbox, unless that fills a gap. Such a phone stays unheard, and only its own staff wait.
@@ -19,6 +19,7 @@ import (
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -73,6 +74,8 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 	unheld := stamped.Len() - b.history.Ledger.CountHeld(stamped)
 	o.stamped = stamped
 	o.owed = max(m.Local, 0) + unheld
+	o.listing = listingOf(c, m)
+	o.unlisted = m.Local - stretch.RangesOf(o.listing.ids...).Len()
 	o.resent = (m.Resent || unheld > 0) && !phone.heldBack
 	o.declared = b.now()
 	o.placed = false
@@ -120,9 +123,12 @@ func (b *Outboxes) Waiting(c *clients.Session, m *wire.Waiting, late bool) {
 
 // Took notes that a batch that was asked for has been stamped. If that completes what the phone declared, it is heard,
 // and Took also returns how long ago it made that declaration.
-func (b *Outboxes) Took(c *clients.Session, writes int, more bool) (ago time.Duration, complete bool) {
+func (b *Outboxes) Took(c *clients.Session, writes []event.Event, more bool) (ago time.Duration, complete bool) {
 	o := b.outboxes.Of(c)
-	if !o.took(writes, more) {
+	for i := range writes {
+		o.listing.passed(writes[i].ID)
+	}
+	if !o.took(len(writes), more) {
 		return 0, false
 	}
 	c.Client.Heard = c.Client.Counted

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 )
 
 func TestTheAwaitedOutboxComesFirstAndItsPhoneIsHeardAfterItsLastBatch(t *testing.T) {
@@ -31,7 +32,7 @@ func TestTheAwaitedOutboxComesFirstAndItsPhoneIsHeardAfterItsLastBatch(t *testin
 			t.Fatalf("batch %d is not asked of the right phone, or not waited for", i)
 		}
 		b.Start(batch.from, false)
-		b.Took(batch.from, batch.writes, batch.more)
+		b.Took(batch.from, make([]event.Event, batch.writes), batch.more)
 		if batch.from.Client.Heard == batch.more {
 			t.Errorf("after batch %d, its phone is heard: %v", i, batch.from.Client.Heard)
 		}

@@ -48,8 +48,24 @@ func (p *Phone) onAskCarried(now clock.Now, m *wire.AskCarried) error {
 	if !m.IDs.Valid() {
 		return errBadRanges
 	}
-	p.answer(now, m.Read, &wire.Carried{Stretches: p.carried.Batch(m.IDs)})
+	p.answer(now, m.Read, p.carried.Answer(m.IDs, p.link.carriedKeys))
 	return nil
+}
+
+// onConvert makes runs of writes that the phone carries, and keeps them as it would copies. It takes all or none: a run
+// that it kept without an earlier one would show that some positions exist, and not whose writes they are.
+func (p *Phone) onConvert(m *wire.Convert) error {
+	copies := &wire.Runs{Runs: m.Earlier, Keep: true}
+	find := p.carried.Finder(p.link.carriedKeys)
+	for _, outline := range m.Outlines {
+		r, err := outline.Fill(find)
+		if err != nil {
+			p.send(&wire.Ack{Declined: true})
+			return nil //nolint:nilerr // the server sends other keepers the writes themselves
+		}
+		copies.Runs = append(copies.Runs, r)
+	}
+	return p.onRuns(copies)
 }
 
 // onDropCarried takes a release. As with its duty, the phone heeds only the server that has fenced it, or has revoked it.

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -55,6 +56,7 @@ type link struct {
 	fromPeers    roster.Vector      // the records that other phones have brought, and that the server may lack
 	peersTerm    event.Term         // the highest term when they last brought any
 	carriedTold  int                // the version of the carried writes that the server was last told of, or zero
+	carriedKeys  []stretch.Key      // of the locked ones, as the server has opened them
 	listening    wire.Listening     // as it was last sent
 	timingBegan  time.Duration      // when the first of a pair of wire.Timing came
 	syncing      bool
@@ -251,6 +253,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		return p.onAskCarried(now, m)
 	case *wire.DropCarried:
 		return p.onDropCarried(m)
+	case *wire.Unlock:
+		p.link.carriedKeys = m.Keys
 	case *wire.Hubs:
 		p.mesh.Listed(m)
 	case *wire.Timing:
@@ -291,6 +295,12 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return err
 	case *wire.Runs:
 		return p.onRuns(m)
+	case *wire.Convert:
+		return p.onConvert(m)
+	case *wire.Placed:
+		return p.takeLots(m.Lots)
+	case *wire.Taken:
+		return p.onTaken(m)
 	case *wire.KeepRemnants:
 		return p.onKeepRemnants(m)
 	case *wire.Safe:

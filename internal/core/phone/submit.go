@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/format/run"
@@ -73,7 +74,7 @@ func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 		return
 	}
 	due := p.storedOf(p.outbox.writes.due(m.Held, wire.MaxBatch+1)) // one more than a batch holds shows whether any are left
-	batch := p.batch(now, due, p.outbox.nextBatch(due))
+	batch := p.batch(now, due, min(p.outbox.nextBatch(due), cmp.Or(m.Most, wire.MaxBatch)))
 	if p.link.term == 0 {
 		p.durability.unreceipted.asked(slices.DeleteFunc(due, func(w *pending) bool { return !w.sent }))
 	}
@@ -147,23 +148,30 @@ func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
 	entries, err := r.Open()
 	var moved []*pending
 	for i := range entries {
-		e := &entries[i]
-		w := p.outbox.byID[e.ID]
-		if w == nil || !w.sent || !receipt.Has(e.Position) {
-			continue
-		}
-		first := w.state == event.Local
-		if first || w.position != e.Position {
-			p.outbox.setState(w, event.Stamped, e.Position)
-			moved = append(moved, w)
-		}
-		p.answered(w)
-		if first {
-			p.out.Notices = append(p.out.Notices, w.notice())
+		if e := &entries[i]; receipt.Has(e.Position) {
+			moved = p.noteStamp(moved, e.ID, e.Position)
 		}
 	}
 	p.outbox.saveReceipt(moved)
 	return err
+}
+
+// noteStamp takes the position of a write that has been sent. If that is news, it adds the write to those that have moved.
+func (p *Phone) noteStamp(moved []*pending, id event.ID, at event.Position) []*pending {
+	w := p.outbox.byID[id]
+	if w == nil || !w.sent {
+		return moved
+	}
+	first := w.state == event.Local
+	if first || w.position != at {
+		p.outbox.setState(w, event.Stamped, at)
+		moved = append(moved, w)
+	}
+	p.answered(w)
+	if first {
+		p.out.Notices = append(p.out.Notices, w.notice())
+	}
+	return moved
 }
 
 func (p *Phone) onSetAside(m *wire.SetAside) {

@@ -59,6 +59,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	if l.waiting {
 		m.Local = len(p.outbox.queue)
 		m.Recent = p.recentWrites(now)
+		p.listBacklog(m)
 		l.declared = m.Local
 		l.hurried = false
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })

@@ -30,6 +30,13 @@ func (r *Replicator) NoteBacklog(writes event.Spans, rebuilding func() bool) {
 // Defer has the copies of some writes give way to everything that is more urgent.
 func (r *Replicator) Defer(writes event.Spans) { r.backlog = r.backlog.Union(writes) }
 
+// WantsPage reports whether keepers are waiting for a page to be made, because most of it has yet to be copied.
+func (r *Replicator) WantsPage(page event.Span) bool {
+	return mostOf(page, r.forKeepers(r.unsafe))
+}
+
+func mostOf(page event.Span, set event.Spans) bool { return 2*set.Within(page).Len() > page.Len() }
+
 // spreadBacklog gives each keeper one page of it at a time. A large backlog fits no one phone, and would keep the
 // keepers of live writes busy for minutes.
 func (r *Replicator) spreadBacklog(made delivery.Sources, round Round) {
@@ -37,14 +44,14 @@ func (r *Replicator) spreadBacklog(made delivery.Sources, round Round) {
 		return
 	}
 	r.backlogSpread = r.now()
-	want := r.history.Ledger.Held(round.withoutLarge(r.unsafe).Intersect(r.backlog))
+	want := r.history.Ledger.Held(round.withoutLarge(r.forKeepers(r.unsafe)).Intersect(r.backlog))
 	filling := r.history.Filling()
 	if round.BacklogComing {
 		want = want.Minus(event.Spans{filling}) // the rest of the backlog may make a page of it
 	}
 	for _, page := range round.Compacting {
 		// Other terms' pages are made only after the rebuild, which is too long to wait.
-		if page != filling && (page.Term == r.history.Term() || !round.WasRebuilding) && want.Overlaps(page) {
+		if page != filling && (page.Term == r.history.Term() || !round.WasRebuilding) && mostOf(page, want) {
 			want = want.Minus(r.history.Loose(page)) // it is about to be a page, which need not be sent again
 		}
 	}

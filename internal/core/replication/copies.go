@@ -58,7 +58,7 @@ func (r *Replicator) SpreadCopies(round Round) {
 	if r.clients.NoCustody {
 		return
 	}
-	live := r.history.Ledger.Held(round.withoutLarge(r.unsafe).Minus(r.backlog))
+	live := r.history.Ledger.Held(round.withoutLarge(r.forKeepers(r.unsafe)).Minus(r.backlog))
 	r.spread(live, r.copies(func(c *clients.Session, lacked event.Spans) event.Spans {
 		return r.sendCopies(made, c, delivery.Express, lacked, c.Client.Space.Free, round.PhonesFull)
 	}))

@@ -112,9 +112,10 @@ func (r *Replicator) waited(c *clients.Session) (longest time.Duration) {
 // late reports whether what is on its way to a keeper can no longer be counted on, so that another must be sent it too.
 func (r *Replicator) late(c *clients.Session) bool { return c.Stalled || r.waited(c) > r.patience() }
 
-// behind reports whether a keeper is to be sent nothing new: it is late, or new writes would queue behind a long download.
+// behind reports whether a keeper is to be sent nothing new: it is late, or new writes would queue behind a long download
+// or the runs that it is making.
 func (r *Replicator) behind(c *clients.Session) bool {
-	return r.late(c) || slices.ContainsFunc(r.keepers.Of(c).batches, func(b batch) bool {
+	return r.late(c) || r.unanswered(c).of.Len() >= LeastWithheld || slices.ContainsFunc(r.keepers.Of(c).batches, func(b batch) bool {
 		return b.lane == delivery.Express && r.now()-b.queued > r.patience()
 	})
 }

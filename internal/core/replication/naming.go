@@ -135,7 +135,7 @@ func (r *Replicator) SpreadIndexes() {
 	maps.DeleteFunc(n.sentIndexes, func(key delivery.Key, _ delivery.Source) bool {
 		return key.Span.Term != r.history.Term() || !n.unnamed.Overlaps(key.Span)
 	})
-	if n.unnamed.Len() <= ManyUnnamed {
+	if n.unnamed.Minus(r.withheld).Len() <= ManyUnnamed {
 		return
 	}
 	// At a peak, the copies bring the index soon enough.
@@ -149,7 +149,7 @@ func (r *Replicator) SpreadIndexes() {
 	n.indexSentTo = n.unnamed
 	oldest := n.oldest.Span()
 	oldest.To += min(MostNamedAtOnce-1, event.MaxSeq-oldest.To)
-	r.spread(n.unnamed.Within(oldest), cargo{
+	r.spread(n.unnamed.Minus(r.withheld).Within(oldest), cargo{
 		among:  r.amongIndexHolders,
 		has:    namedOn,
 		coming: func(c *clients.Session) event.Spans { return r.keepers.Of(c).named },
@@ -182,5 +182,5 @@ func (r *Replicator) sendIndex(c *clients.Session, set event.Spans) event.Spans 
 // NamingBehind reports whether keepers are still working through so much index that more outboxes should wait.
 // Only the oldest entry shows progress: full phones go on naming live writes while they drop a backlog's index.
 func (r *Replicator) NamingBehind() bool {
-	return r.naming.unnamed.Len() > 2*shortIndex && r.now()-r.naming.oldestSince < namingPatience
+	return r.naming.unnamed.Minus(r.withheld).Len() > 2*shortIndex && r.now()-r.naming.oldestSince < namingPatience
 }

@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -37,9 +36,9 @@ func (r *Replicator) receipt(like wire.Runs, outlined []event.Span, earlier even
 	if len(outlined) == 0 {
 		return indexes
 	}
-	var outlines []func(*wire.Runs) error
+	var outlines []func() (run.Outline, error)
 	for _, stretch := range outlined {
-		outlines = append(outlines, r.outline(stretch))
+		outlines = append(outlines, r.outline(stretch, run.Whole|run.Authors))
 	}
 	return delivery.Message{Build: func() (wire.Message, error) {
 		built, err := indexes.Build()
@@ -47,30 +46,26 @@ func (r *Replicator) receipt(like wire.Runs, outlined []event.Span, earlier even
 			return nil, err
 		}
 		m := built.(*wire.Runs)
-		for _, addTo := range outlines {
-			if err := addTo(m); err != nil {
+		for _, source := range outlines {
+			outline, err := source()
+			if err != nil {
 				return nil, err
 			}
+			m.Outlines = append(m.Outlines, outline)
 		}
 		return m, nil
 	}}
 }
 
-// outline returns a function, safe on any goroutine, that adds a stretch to a receipt. If the server has put a note on any of
-// the writes, their author's outbox no longer has their bytes, so it adds their index in place of an outline.
-func (r *Replicator) outline(stretch event.Span) func(*wire.Runs) error {
-	read, _ := r.history.Ledger.Reader(stretch)
+// outline returns a function, safe on any goroutine, that makes the outline of some entries of one page.
+func (r *Replicator) outline(span event.Span, parts run.Parts) func() (run.Outline, error) {
+	read, _ := r.history.Ledger.Reader(span)
 	signer := r.sealer.Signer()
-	return func(m *wire.Runs) error {
+	return func() (run.Outline, error) {
 		entries, err := read()
-		if err != nil || len(entries) != stretch.Len() {
-			return cmp.Or(err, ledger.ErrStale)
+		if err != nil || len(entries) != span.Len() {
+			return run.Outline{}, cmp.Or(err, ledger.ErrStale)
 		}
-		if slices.ContainsFunc(entries, func(e event.Entry) bool { return e.Fields != "" && e.AsWritten().Fields != e.Fields }) {
-			m.Runs = slices.Concat(m.Runs, signer.SealAll(entries, run.Naming, codec.Quick))
-		} else {
-			m.Outlines = append(m.Outlines, signer.Outline(entries))
-		}
-		return nil
+		return signer.Outline(entries, parts), nil
 	}
 }

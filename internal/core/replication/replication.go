@@ -45,6 +45,7 @@ type Replicator struct {
 	keepers clients.Notes[*clients.Session, keeper]
 	cutOff  clients.Notes[*clients.Client, event.Spans] // copies that an earlier connection left unconfirmed
 	naming  naming
+	inPlace
 
 	confirmations confirmations
 	peak          peak

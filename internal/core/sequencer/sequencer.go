@@ -21,6 +21,7 @@ import (
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -99,9 +100,10 @@ func (q *Sequencer) Stamp(e event.Event, seconds int64) event.Position {
 
 // Stamped is what became of a batch's events.
 type Stamped struct {
-	Placed  event.Spans // their positions
-	Fresh   event.Spans // those of them that are new
-	Waited  event.Spans // those of them that were not written just now, and that staff are not waiting on
+	Lots    stretch.Lots // where each is
+	Placed  event.Spans  // their positions
+	Fresh   event.Spans  // those of them that are new
+	Waited  event.Spans  // those of them that were not written just now, and that staff are not waiting on
 	Refused []*wire.SetAside
 	Fills   []event.Entry // events whose positions were holes
 	// Cut is set if the next term must be opened before the end. The phone then sends the batch again.
@@ -110,7 +112,7 @@ type Stamped struct {
 
 // StampBatch places a batch's events. It is told how long the server has been up with a roster.
 func (q *Sequencer) StampBatch(b *Batch, uptime time.Duration) (result Stamped) {
-	var placed, live []event.Span
+	var live []event.Span
 	before := slices.Clone(q.uncommitted)
 	for i := range b.Events {
 		e := &b.Events[i]
@@ -126,12 +128,12 @@ func (q *Sequencer) StampBatch(b *Batch, uptime time.Duration) (result Stamped) 
 		if fillsHole {
 			result.Fills = append(result.Fills, event.Entry{Event: *e, Position: at})
 		}
-		placed = append(placed, at.Span())
+		result.Lots = result.Lots.With(e.ID, at)
 		if len(b.Events)-i <= replication.LiveWrites && q.justWritten(e, uptime) {
 			live = append(live, at.Span())
 		}
 	}
-	result.Placed = event.SpansOf(placed...)
+	result.Placed = result.Lots.Positions()
 	result.Fresh = result.Placed.Intersect(q.uncommitted.Minus(before))
 	result.Waited = result.Placed.Minus(event.SpansOf(live...))
 	return result
@@ -143,6 +145,9 @@ func (q *Sequencer) justWritten(e *event.Event, uptime time.Duration) bool {
 	age := time.Duration(q.clock.Present()-e.Time) * time.Millisecond
 	return age >= -liveSlack && age <= min(liveFor, uptime+liveSlack)
 }
+
+// Last is the position of the latest stamp, which must not have been committed yet.
+func (q *Sequencer) Last() event.Position { return q.uncommitted[len(q.uncommitted)-1].Last() }
 
 // Uncommitted is what has been stamped since the last Commit.
 func (q *Sequencer) Uncommitted() event.Spans { return q.uncommitted }

@@ -1,11 +1,11 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/holders"
 	"lifeboat/internal/core/outboxes"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/roster"
@@ -17,6 +17,9 @@ import (
 
 // This file takes in the writes that phones have carried for each other. Package holders decides whom to ask.
 
+// A holder may take this long to compress its answer.
+const bundlingTakes = 2 * time.Second
+
 // tendHolders works out what holders owe, and releases them from what is safe. Releases and lists of hubs wait for a rebuild.
 func (s *Server) tendHolders() {
 	outboxComing := func(author event.PhoneID) bool {
@@ -24,7 +27,12 @@ func (s *Server) tendHolders() {
 		return h != nil && h.Session != nil && s.writes.outboxes.Awaited(h.Session)
 	}
 	if s.writes.holders.Review(s.rebuild.filler.Busy(), outboxComing) {
-		s.air.transfers.Wake()
+		for _, c := range s.writes.outboxes.Listed() {
+			s.skipCarried(c)
+		}
+		if s.writes.holders.Any() {
+			s.air.transfers.Wake()
+		}
 	}
 	if s.wasWorking {
 		return
@@ -56,7 +64,7 @@ func (s *Server) askHolder(turn outboxes.Turn) time.Duration {
 	if ask == nil {
 		return 0
 	}
-	first, airtime := s.startUpload(&upload{session: ask.From, carried: ask}, turn.Kind)
+	first, airtime := s.startUpload(&upload{Upload: transfer.Upload{Work: bundlingTakes}, session: ask.From, carried: ask}, turn.Kind)
 	s.sendNow(ask.From, &wire.AskCarried{Read: first, IDs: ask.IDs})
 	return airtime
 }
@@ -67,26 +75,92 @@ func (s *Server) openCarried(ask *holders.Ask, answer wire.Message) {
 	if !ok {
 		carried = &wire.Carried{}
 	}
-	keys := s.keysFor(ask.Author())
+	keys := s.keysFor(ask.IDs)
 	start(s, func() holders.Delivery { return ask.Open(carried, keys) })
 }
 
-// keysFor has no author's key if the phone was never enrolled, and then opens nothing.
-func (s *Server) keysFor(author event.PhoneID) holders.Keys {
-	keys := holders.Keys{Site: s.cfg.Identity.Site, Handover: s.cfg.HandoverKey}
-	if member, ok := s.everEnrolled(author); ok {
-		keys.Author = &member.Key
+// keysFor has no key for an author that was never enrolled.
+func (s *Server) keysFor(ids stretch.Ranges) holders.Keys {
+	keys := holders.Keys{Site: s.cfg.Identity.Site, Authors: map[event.PhoneID]trust.Key{}, Handover: s.cfg.HandoverKey}
+	for _, r := range ids {
+		if member, ok := s.everEnrolled(r.Phone); ok {
+			keys.Authors[r.Phone] = member.Key
+		}
 	}
 	return keys
 }
 
-func (s *Server) onDelivery(d holders.Delivery) {
-	before := slices.Clone(s.writes.sequencer.Uncommitted())
+// unlockCarried lets a fenced holder read what it has locked. It could ask this server for the same records anyway.
+func (s *Server) unlockCarried(c *session, locks []stretch.SealedKey) {
+	var m wire.Unlock
+	for _, sealed := range locks {
+		if key, ok := sealed.Open(s.cfg.HandoverKey); ok {
+			m.Keys = append(m.Keys, key)
+		}
+	}
+	if len(m.Keys) > 0 {
+		s.sendNow(c, &m)
+	}
+}
+
+// stampDeliveries takes what holders have brought, as fast as they can convert it.
+func (s *Server) stampDeliveries() {
+	for !s.writes.replicator.ConvertingBehind() {
+		d, ok := s.writes.holders.NextDelivery()
+		if !ok {
+			return
+		}
+		s.stampDelivery(d)
+		for _, r := range d.Ask.IDs {
+			if h := s.clients.Device(r.Phone); h != nil && h.Session != nil {
+				s.skipCarried(h.Session)
+			}
+		}
+		s.air.transfers.Wake()
+	}
+}
+
+func (s *Server) stampDelivery(d holders.Delivery) {
+	var stamped stretch.Lots
 	s.writes.holders.Take(d, func(e event.Event, hasRival bool) holders.Outcome {
-		return s.takeCarried(d.Ask.From.Client.Member, e, hasRival)
+		outcome := s.takeCarried(d.Ask.From.Client.Member, e, hasRival)
+		if outcome == holders.Stamped {
+			stamped = stamped.With(e.ID, s.writes.sequencer.Last())
+		}
+		return outcome
 	})
-	s.writes.replicator.NoteBacklog(s.writes.sequencer.Uncommitted().Minus(before), s.working)
+	s.writes.replicator.NoteBacklog(stamped.Positions(), s.working)
+	s.convert(stamped)
+}
+
+// convert has the holders of some newly stamped writes keep their copies of them.
+func (s *Server) convert(stamped stretch.Lots) {
+	for _, piece := range s.writes.holders.Pieces(stamped) {
+		s.writes.replicator.Convert(piece.At, piece.Holders)
+	}
+}
+
+func (s *Server) pressure() replication.Pressure {
+	return replication.Pressure{
+		StaffWaiting: s.writes.outboxes.StaffWaiting(), BacklogComing: s.writes.holders.Asking(), PhonesFull: s.upkeep.accounts.PhonesFull(),
+	}
+}
+
+// skipCarried spares an author sending the writes that holders have brought, or are about to.
+func (s *Server) skipCarried(c *session) {
+	if ago, complete := s.writes.outboxes.Skip(c, s.writes.holders.Expect); complete {
+		s.tellTaken(c, true)
+		s.noteHandedOver(c, ago)
+	}
 	s.air.transfers.Wake()
+}
+
+// tellTaken tells an author which of its writes it need not send, and whether it will be asked for any more.
+func (s *Server) tellTaken(c *session, last bool) {
+	if lots := s.writes.outboxes.TakeSkipped(c); len(lots) > 0 {
+		s.sendNow(c, &wire.Taken{IDs: lots.IDs(), Last: last})
+		s.writes.receipts.OweLots(c, lots)
+	}
 }
 
 // takeCarried puts a write that its author signed into the history, or holds it for review.
@@ -138,7 +212,7 @@ func (s *Server) ReceiveCarried(key trust.Key, carried stretch.Stretch, hasRival
 	if err != nil {
 		return err
 	}
-	chain, err := s.keysFor(carried.IDs.Phone).Open(carried)
+	chain, err := s.keysFor(stretch.Ranges{carried.IDs}).Open(carried)
 	if err != nil {
 		tally.Refused += min(carried.IDs.Len(), stretch.MaxWrites)
 	}

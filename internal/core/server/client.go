@@ -144,13 +144,14 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 		stamped = m.Stamped
 	}
 	h.Outbox = stamped
-	s.writes.holders.Reported(c)
+	s.unlockCarried(c, s.writes.holders.Reported(c))
 	s.history.ExtendOnClaim(stamped)
 	s.writes.receipts.Declare(c, stamped)
 	s.writes.replicator.NoteBacklog(stamped, s.working)
 	if s.writes.outboxes.Declare(c, m, stamped, s.afterRebuild()) {
 		s.roll.NoteEmpty(c)
 	}
+	s.skipCarried(c)
 	s.shareRoster(c)
 }
 

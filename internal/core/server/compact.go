@@ -11,6 +11,7 @@ func (s *Server) compactPages() {
 		Rebuilding:    s.working() || s.stillFilling(),
 		BacklogComing: s.writes.outboxes.BacklogComing() && !s.coreToSpare(),
 		BacklogUnsafe: len(s.writes.replicator.Backlog()) > 0,
+		Wanted:        s.writes.replicator.WantsPage,
 		TermDurable:   s.terms.Durable,
 	}
 	for _, job := range s.upkeep.compactor.Start(s.now.Mono, load, s.air.sealer.Signer()) {

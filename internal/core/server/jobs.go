@@ -44,7 +44,7 @@ func (s *Server) onResult(result any) {
 		s.writes.intake.Unpacked(r)
 		s.takeBatches(r.From)
 	case holders.Delivery:
-		s.onDelivery(r)
+		s.writes.holders.Delivered(r)
 	case guidance.Pressed:
 		s.directory.publisher.Finish(r, s.now.Mono)
 	case guidance.Unpacked:

@@ -47,7 +47,8 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 	}
 	kind, leaveOut := s.writes.outboxes.Start(c, turn.HistoryComing())
 	first, airtime := s.startUpload(&upload{session: c}, kind)
-	s.sendNow(c, &wire.AskOutbox{Read: first, Held: leaveOut})
+	s.tellTaken(c, false)
+	s.sendNow(c, &wire.AskOutbox{Read: first, Held: leaveOut, Most: s.writes.outboxes.Most(c)})
 	return airtime
 }
 

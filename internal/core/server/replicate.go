@@ -41,6 +41,7 @@ func (s *Server) spreadCopies() {
 }
 
 func (s *Server) sendReceipts() {
+	s.writes.receipts.SendLots()
 	round := replication.Round{WasRebuilding: s.wasWorking, PhonesFull: s.upkeep.accounts.PhonesFull(), Large: s.upkeep.large.Positions()}
 	s.writes.receipts.Send(round, len(s.upkeep.accounts.Thick()) > 0)
 }

@@ -53,7 +53,7 @@ func (s *Server) takeHeld(c *session, batch *wire.Submit) error {
 		return err
 	}
 	s.rebuild.review.HoldAll(events)
-	s.writes.outboxes.Took(c, len(events), batch.More)
+	s.writes.outboxes.Took(c, events, batch.More)
 	return nil
 }
 

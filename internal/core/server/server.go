@@ -142,6 +142,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.reviewHush()
 	s.considerTerm()
 	s.survey() // again, in case opening a term has made one due
+	s.stampDeliveries()
 	s.Commit()
 	if s.terms.Open() != 0 {
 		s.reviewKeepers()
@@ -152,6 +153,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.consult()
 		start(s, s.roll.ReadLastShift())
 		s.countCopies()
+		s.writes.replicator.SpreadOutlines(s.pressure)
 		s.writes.replicator.SpreadIndexes()
 		s.spreadCopies()
 		s.recopy()

@@ -1,7 +1,10 @@
 package server
 
 import (
+	"time"
+
 	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -44,11 +47,17 @@ func (s *Server) takeBatches(c *session) {
 		if !b.Asked {
 			continue
 		}
-		if ago, complete := s.writes.outboxes.Took(c, len(b.Events), b.More); complete && !c.NoRoom {
-			s.roll.NoteCurrent(c, ago)
-			s.writes.receipts.HandedOver(c)
+		if ago, complete := s.writes.outboxes.Took(c, b.Events, b.More); complete && !c.NoRoom {
+			s.noteHandedOver(c, ago)
 		}
+		s.skipCarried(c)
 	}
+}
+
+// noteHandedOver follows the last of the writes that a phone declared some time ago.
+func (s *Server) noteHandedOver(c *session, ago time.Duration) {
+	s.roll.NoteCurrent(c, ago)
+	s.writes.receipts.HandedOver(c)
 }
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
@@ -65,6 +74,9 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 		return false
 	}
 	s.writes.replicator.NoteBacklog(stamped.Waited, s.working)
+	if len(b.Events) > replication.LiveWrites {
+		s.convert(stamped.Lots.Among(stamped.Fresh))
+	}
 	s.writes.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
 	return true
 }

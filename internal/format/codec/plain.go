@@ -51,7 +51,8 @@ func storeIndex(entries []event.Entry) []byte {
 }
 
 func loadIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
-	if data[0] != stored || count > len(data) {
+	data = Expand(data)
+	if len(data) == 0 || data[0] != stored || count > len(data) {
 		return nil, event.ErrMalformed
 	}
 	r := event.NewReader(data[1:])
@@ -139,7 +140,7 @@ func unzip(data []byte, limit int) ([]byte, error) {
 }
 
 func loadBodies(data []byte, entries []*event.Entry, limit int) error {
-	raw, err := unzip(data, min(limit, 1<<30)+binary.MaxVarintLen32*len(entries))
+	raw, err := unzip(Expand(data), min(limit, 1<<30)+binary.MaxVarintLen32*len(entries))
 	if err != nil {
 		return err
 	}

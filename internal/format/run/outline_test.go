@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// backlog is one phone's writes over two boots, stamped among other phones' on the same charts.
+// backlog is two phones' writes, stamped among other phones' on the same charts.
 func backlog(n int) (entries []event.Entry, outbox map[event.ID]event.Event) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	term := event.NewTerm(1, 0).WithPageSize(1024)
@@ -20,7 +20,7 @@ func backlog(n int) (entries []event.Entry, outbox map[event.ID]event.Event) {
 	for i := range n {
 		id := event.ID{Phone: 7, Boot: 1 << 40, Counter: uint32(50 + i)}
 		if i >= n/2 {
-			id = event.ID{Phone: 7, Boot: 3, Counter: uint32(1 + i - n/2)}
+			id = event.ID{Phone: 5, Boot: 3, Counter: uint32(1 + i - n/2)}
 		}
 		e := event.Entry{
 			Event:    event.Event{ID: id, Time: int64(i), Kind: "note", Entities: []event.Entity{patient(dice.IntN(30))}, Body: []byte(`{"text":"settled"}`)},
@@ -36,18 +36,21 @@ func backlog(n int) (entries []event.Entry, outbox map[event.ID]event.Event) {
 			counts[entity]++
 			e.Counts = append(e.Counts, counts[entity])
 		}
-		entries = append(entries, e)
 		outbox[id] = e.Event
+		if i%50 == 0 {
+			e.NoteOvertaken(event.PlaceAt(event.Position{Term: term, Seq: 3}))
+		}
+		entries = append(entries, e)
 	}
 	return entries, outbox
 }
 
-func TestAnAuthorFillsAnOutlineFromItsOutbox(t *testing.T) {
+func TestAPhoneFillsAnOutlineFromTheWritesThatItHas(t *testing.T) {
 	secret, _ := trust.NewSecret(rand.NewChaCha8([32]byte{}))
 	entries, outbox := backlog(400)
-	outline := run.Signer{Term: entries[0].Position.Term, Secret: secret}.Outline(entries)
+	outline := run.Signer{Term: entries[0].Position.Term, Secret: secret}.Outline(entries, run.Whole|run.Authors)
 	fill := func(o run.Outline) ([]event.Entry, error) {
-		r, err := o.Fill(7, func(id event.ID) (event.Event, bool) { e, ok := outbox[id]; return e, ok })
+		r, err := o.Fill(func(id event.ID) (event.Event, bool) { e, ok := outbox[id]; return e, ok })
 		if err == nil {
 			err = r.Verify(oneKey(secret.Key()))
 		}

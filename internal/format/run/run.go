@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lifeboat/internal/format/codec"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
@@ -144,11 +145,20 @@ func (r *Run) Verify(keys Sealers) error {
 // CheckParts checks every part that is held against the seal.
 func (r *Run) CheckParts() error {
 	for i, data := range r.Data {
-		if len(data) > 0 && !bytes.Equal(hashPart(i, data), r.Seal.Hashes[i]) {
+		if len(data) > 0 && !bytes.Equal(hashPart(i, r.asSealed(i)), r.Seal.Hashes[i]) {
 			return fmt.Errorf("%w: part %d of %s to %d does not match its seal", ErrForged, i, r.Seal.Span().First(), r.Seal.To)
 		}
 	}
 	return nil
+}
+
+// asSealed gives the bytes of a part that its seal covers. A phone may have squeezed them, but not those of a page or
+// a large body: every copy of those must be the same, since shares are cut from it.
+func (r *Run) asSealed(place int) []byte {
+	if place > restPart || r.Parts()&(Paged|Apart) != 0 {
+		return r.Data[place]
+	}
+	return codec.Expand(r.Data[place])
 }
 
 // hashPart is SHA-256('0' + place ‖ data).

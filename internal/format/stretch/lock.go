@@ -1,11 +1,14 @@
 package stretch
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"errors"
 	"io"
+	"slices"
 
 	"golang.org/x/crypto/nacl/box"
+	"golang.org/x/crypto/nacl/secretbox"
 
 	"lifeboat/internal/model/pack"
 )
@@ -13,27 +16,84 @@ import (
 // ErrLocked is returned for a stretch that is locked with another key.
 var ErrLocked = errors.New("a stretch of writes that this server's key does not unlock")
 
-// Lock encrypts the writes to the site's handover key, so that only a server can read them. Their ids stay readable.
-func (s Stretch) Lock(handoverKey *[32]byte, random io.Reader) (_ Stretch, err error) {
-	s.Locked, err = box.SealAnonymous(nil, pack.Encode([2][]byte{s.Index, s.Bodies}), handoverKey, random)
+const (
+	// keyLabel is sealed with each key. A server opens keys for holders, and must not open a handover file's by mistake.
+	keyLabel  = "stretch"
+	nonceSize = 24
+)
+
+// A SealedKey is a Key's secret, which only the site's servers can open.
+type SealedKey [box.AnonymousOverhead + len(keyLabel) + 32]byte
+
+// A Key locks stretches. A holder makes one, uses it, and forgets its secret.
+type Key struct {
+	_      struct{} `cbor:",toarray"`
+	Sealed SealedKey
+	Secret [32]byte
+}
+
+// NewKey makes a key, and seals it to the site's handover key.
+func NewKey(handoverKey *[32]byte, random io.Reader) (k Key, err error) {
+	if _, err := io.ReadFull(random, k.Secret[:]); err != nil {
+		return k, err
+	}
+	sealed, err := box.SealAnonymous(nil, append([]byte(keyLabel), k.Secret[:]...), handoverKey, random)
+	copy(k.Sealed[:], sealed)
+	return k, err
+}
+
+// Open gets the key back. The handover key may be nil, and then opens nothing.
+func (s SealedKey) Open(handoverKey *ecdh.PrivateKey) (_ Key, ok bool) {
+	if handoverKey == nil {
+		return Key{}, false
+	}
+	plain, _ := box.OpenAnonymous(nil, s[:], (*[32]byte)(handoverKey.PublicKey().Bytes()), (*[32]byte)(handoverKey.Bytes()))
+	secret, ok := bytes.CutPrefix(plain, []byte(keyLabel))
+	if !ok {
+		return Key{}, false
+	}
+	return Key{Sealed: s, Secret: [32]byte(secret)}, true
+}
+
+// Lock encrypts the writes. Their ids stay readable.
+func (s Stretch) Lock(key Key, random io.Reader) (Stretch, error) {
+	var nonce [nonceSize]byte
+	_, err := io.ReadFull(random, nonce[:])
+	s.Locked = secretbox.Seal(slices.Concat(key.Sealed[:], nonce[:]), pack.Encode([2][]byte{s.Index, s.Bodies}), &nonce, &key.Secret)
 	s.Index, s.Bodies = nil, nil
 	return s, err
 }
 
-// Unlock undoes Lock. A stretch that is not locked needs no key, and is returned as it is.
+// SealedKey is the key that the stretch is locked with. It reports false if there is none.
+func (s Stretch) SealedKey() (key SealedKey, ok bool) {
+	copy(key[:], s.Locked)
+	return key, len(s.Locked) >= len(key)+nonceSize
+}
+
+// Unlock undoes Lock on a server. A stretch that is not locked needs no key, and is returned as it is.
 func (s Stretch) Unlock(handoverKey *ecdh.PrivateKey) (Stretch, error) {
+	if sealed, locked := s.SealedKey(); locked {
+		if key, ok := sealed.Open(handoverKey); ok {
+			return s.UnlockWith([]Key{key})
+		}
+	}
+	return s.UnlockWith(nil)
+}
+
+// UnlockWith is Unlock on a holder, with the keys that a server has opened for it.
+func (s Stretch) UnlockWith(keys []Key) (Stretch, error) {
 	if s.Locked == nil {
 		return s, nil
 	}
-	if handoverKey == nil {
+	sealed, ok := s.SealedKey()
+	i := slices.IndexFunc(keys, func(k Key) bool { return k.Sealed == sealed })
+	if !ok || i < 0 {
 		return s, ErrLocked
 	}
-	plain, opened := box.OpenAnonymous(nil, s.Locked, (*[32]byte)(handoverKey.PublicKey().Bytes()), (*[32]byte)(handoverKey.Bytes()))
-	if !opened {
-		return s, ErrLocked
-	}
+	rest := s.Locked[len(sealed):]
+	plain, opened := secretbox.Open(nil, rest[nonceSize:], (*[nonceSize]byte)(rest), &keys[i].Secret)
 	var parts [2][]byte
-	if pack.Decode(plain, &parts) != nil {
+	if !opened || pack.Decode(plain, &parts) != nil {
 		return s, ErrMalformed
 	}
 	s.Index, s.Bodies, s.Locked = parts[0], parts[1], nil

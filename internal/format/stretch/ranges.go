@@ -38,6 +38,11 @@ func (r Range) At(counter uint32) event.ID {
 // Precedes reports whether another range starts with the very next id.
 func (r Range) Precedes(next Range) bool { return r.At(r.To+1) == next.first() }
 
+// Has reports whether the range has an id.
+func (r Range) Has(id event.ID) bool {
+	return id.Counter >= r.From && id.Counter <= r.To && id == r.At(id.Counter)
+}
+
 func (r Range) first() event.ID { return r.At(r.From) }
 func (r Range) last() event.ID  { return r.At(r.To) }
 

@@ -212,3 +212,16 @@ func (s Stretch) chain(events []event.Event, verify func(Range, event.Hash, trus
 	}
 	return c, nil
 }
+
+// From is the end of the chain, from one of its counters on. The signatures that are left still cover it.
+func (c Chain) From(counter uint32) Chain {
+	for len(c.Breaks) > 0 && c.Breaks[0].To < counter {
+		c.Events = c.Events[c.Breaks[0].To+1-c.IDs().From:]
+		c.Previous = unpackHead(c.Breaks[0].Next)
+		c.Breaks = c.Breaks[1:]
+	}
+	skipped := counter - c.IDs().From
+	c.Previous = headOf(c.Previous, c.Events[:skipped])
+	c.Events = c.Events[skipped:]
+	return c
+}

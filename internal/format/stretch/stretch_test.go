@@ -61,6 +61,13 @@ func TestEveryChainOfAJoinedStretchIsChecked(t *testing.T) {
 		if _, err := chain.Pack().Open(site, author.Key()); (err == nil) != (forged == 0) {
 			t.Errorf("with write %d forged: %v", forged, err)
 		}
+		for from := uint32(1); from <= 3; from++ {
+			bundle := stretch.BundleOf([]stretch.Chain{chain.From(from), stretch.Sign(site, author, event.Hash{}, writes(5, 9)).From(7)})
+			chains := bundle.Open(site, map[event.PhoneID]trust.Key{7: author.Key()})
+			if (len(chains) == 2) != (forged < from) || !reflect.DeepEqual(chains[len(chains)-1].Events, writes(7, 9)) {
+				t.Errorf("with write %d forged, a bundle from %d opens as %+v", forged, from, chains)
+			}
+		}
 	}
 }
 
@@ -101,7 +108,8 @@ func TestAStretchIsGoodOnlyAtItsSiteAndInFull(t *testing.T) {
 func TestOnlyTheHandoverKeyUnlocks(t *testing.T) {
 	key, _ := ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{8}, 32))
 	other, _ := ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{16}, 32))
-	locked, err := stretch.Sign(site, author, event.Hash{}, writes(1, 1)).Pack().Lock((*[32]byte)(key.PublicKey().Bytes()), rand.NewChaCha8([32]byte{}))
+	lock, _ := stretch.NewKey((*[32]byte)(key.PublicKey().Bytes()), rand.NewChaCha8([32]byte{1}))
+	locked, err := stretch.Sign(site, author, event.Hash{}, writes(1, 1)).Pack().Lock(lock, rand.NewChaCha8([32]byte{}))
 	if data := pack.Encode(locked); err != nil || bytes.Contains(data, []byte("morphine")) || bytes.Contains(data, []byte("P-1")) {
 		t.Fatalf("it can be read: %q, %v", data, err)
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
@@ -11,12 +12,20 @@ func (*Carrying) kind() byte    { return 153 }
 func (*AskCarried) kind() byte  { return 154 }
 func (*Carried) kind() byte     { return 155 }
 func (*DropCarried) kind() byte { return 156 }
+func (*Taken) kind() byte       { return 170 }
+func (*Unlock) kind() byte      { return 171 }
+func (*Convert) kind() byte     { return 172 }
+func (*Placed) kind() byte      { return 173 }
 
 func init() {
 	register[Carrying]()
 	register[AskCarried]()
 	register[Carried]()
 	register[DropCarried]()
+	register[Taken]()
+	register[Unlock]()
+	register[Convert]()
+	register[Placed]()
 }
 
 const (
@@ -24,6 +33,10 @@ const (
 	MaxCarriedRanges = 16384
 	// MaxCarriedBytes bounds the unpacked bodies of one Carried, but for its last stretch.
 	MaxCarriedBytes = 8 << 20
+	// MaxLocks bounds the keys that one holder has opened. It makes about eight a day.
+	MaxLocks = 256
+	// MaxBacklogRanges bounds the ranges in which a phone lists its own waiting writes.
+	MaxBacklogRanges = 64
 )
 
 // Carrying lists all the writes that a phone holds for others. It goes ahead of the phone's first Report in a term, and
@@ -35,6 +48,8 @@ type Carrying struct {
 	Rivals stretch.Ranges
 	// Since is the highest term that the phone knew of when it took the oldest of them.
 	Since event.Term
+	// Locks is the keys of the stretches that it has locked.
+	Locks []stretch.SealedKey
 }
 
 // AskCarried asks for the first stretches that have any of some writes. The answer is a transfer of one Carried.
@@ -44,14 +59,42 @@ type AskCarried struct {
 	IDs  stretch.Ranges
 }
 
-// Carried is stretches as their holder stores them, in order of their first ids.
+// Carried is long stretches as their holder stores them, and short ones in a bundle.
 type Carried struct {
 	_         struct{} `cbor:",toarray"`
 	Stretches []stretch.Stretch
+	Bundle    stretch.Bundle
 }
 
 // DropCarried releases a holder from writes that are safe without it.
 type DropCarried struct {
 	_   struct{} `cbor:",toarray"`
 	IDs stretch.Ranges
+}
+
+// Taken tells a phone that the server has some of its waiting writes already. The phone treats them as sent.
+type Taken struct {
+	_    struct{} `cbor:",toarray"`
+	IDs  stretch.Ranges
+	Last bool // the server will ask for no more, so later writes go unasked
+}
+
+// Placed is a receipt with no index, for writes that are on three phones already.
+type Placed struct {
+	_    struct{} `cbor:",toarray"`
+	Lots stretch.Lots
+}
+
+// Unlock lets a holder read its locked stretches for as long as the connection lasts.
+type Unlock struct {
+	_    struct{} `cbor:",toarray"`
+	Keys []stretch.Key
+}
+
+// Convert asks a holder to make runs of writes that it carries, and to keep them as its duty. It answers as it does Runs.
+// If it cannot make every one, it declines, and keeps nothing of the message.
+type Convert struct {
+	_        struct{}  `cbor:",toarray"`
+	Earlier  []run.Run // the indexes that it must have before it is shown those positions
+	Outlines []run.Outline
 }

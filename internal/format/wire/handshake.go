@@ -5,6 +5,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
@@ -122,6 +123,9 @@ type Report struct {
 	Inventory *Inventory // nil if nothing has changed since the last report on this connection
 	// Local counts the writes that have no receipt and have not been sent on this connection.
 	Local int
+	// Backlog names the first of those, oldest first, if they are many. Copied is set if other phones seem to hold most of them.
+	Backlog []stretch.Range
+	Copied  bool
 	// Recent is how many milliseconds ago the last few of those were written, the oldest first, if that was lately.
 	Recent []int64
 	// Resent is set if any of those may have reached an earlier server.

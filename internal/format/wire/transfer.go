@@ -64,6 +64,7 @@ type AskOutbox struct {
 	_    struct{} `cbor:",toarray"`
 	Read Read
 	Held event.Spans // stamped writes that need not be sent again
+	Most int         // how many writes, if fewer than a full batch; holders have those that follow
 }
 
 // Read asks for some bytes of an answer, or as many of them as it has. A client answers reads in order.

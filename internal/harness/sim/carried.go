@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
@@ -19,7 +21,11 @@ import (
 
 const carriedKeys = "w"
 
-var dropCarriedKind = wire.Encode(&wire.DropCarried{})[0]
+var (
+	dropCarriedKind = wire.Encode(&wire.DropCarried{})[0]
+	convertKind     = wire.Encode(&wire.Convert{})[0]
+	takenKind       = wire.Encode(&wire.Taken{})[0]
+)
 
 // handoverKey is the one that all of a site's servers have. Only holders use it here.
 func (w *World) handoverKey() *ecdh.PrivateKey {
@@ -50,6 +56,16 @@ func (d *disk) accountCarried() {
 		d.truth.Carry(key, must(s.Unpack()).Events)
 	}
 	d.truth.CarriesOnly(present)
+}
+
+// convertedOn counts the entries in the runs that a phone has made from outlines. Only those are squeezed.
+func convertedOn(p *phone.Phone) (entries int) {
+	for _, it := range p.RunStore().Items() {
+		if r, err := p.RunStore().Read(it); err == nil && len(codec.Expand(r.Data[0])) != len(r.Data[0]) {
+			entries += it.Span.Len()
+		}
+	}
+	return entries
 }
 
 // noteRelease tells the record when a retiring holder is let off the writes that wait for review.

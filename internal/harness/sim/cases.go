@@ -31,6 +31,8 @@ const (
 	WriteCopied    Case = "a write was copied with no server"
 	CopiesDemanded Case = "every write had to be copied with no server"
 	CameFromHolder Case = "a server had a write from its holder"
+	Converted      Case = "a holder was sent outlines to keep"
+	AuthorSpared   Case = "an author was spared sending its backlog"
 	CarriedLocked  Case = "a holder locked what it carried"
 
 	WriteSeen     Case = "an app showed a colleague's write with no server"
@@ -47,7 +49,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
-	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, WriteSeen, HeardChecked, ViewsDemanded,
+	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, Converted, AuthorSpared, WriteSeen, HeardChecked, ViewsDemanded,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -36,7 +36,38 @@ func withPeers(story string, seed uint64) string {
 		pick(a, a.darkSpell, a.darkSpell, a.oneSideServed)()
 		lines = slices.Insert(lines, 1+a.IntN(len(lines)), a.story.String())
 	}
+	if a.IntN(4) == 0 {
+		a.story.Reset()
+		a.longOutage()
+		lines = slices.Insert(lines, 1+a.IntN(len(lines)), a.story.String())
+	}
 	return strings.Join(lines, "")
+}
+
+// longOutage leaves backlogs on holders, and may destroy the replacement at any moment while it takes them in.
+func (a *author) longOutage() {
+	for _, server := range []string{"A", "B", "C"} {
+		a.say("server_dies %s disk=%s", server, a.fate())
+	}
+	for range 1 + a.IntN(3) {
+		a.say("write %d n=%d\nwait %s", a.one(), 17+a.IntN(20), a.between(time.Second, 12*time.Second))
+		if a.IntN(3) == 0 {
+			pick(a, peerFaults...)(a)
+		}
+	}
+	if a.IntN(4) == 0 {
+		a.say("phone_clock %s offset=24h\nwait 1s", a.some())
+	}
+	for range a.IntN(3) {
+		server := a.server()
+		a.start(server)
+		a.say("write %s\nserver_dies %s disk=%s after_messages=%d", a.some(), server, a.fate(), 1+a.IntN(15*a.phones))
+		a.say("wait %s", a.between(time.Second, 6*time.Second))
+		if a.IntN(2) == 0 {
+			a.lose("phone_lost %d", a.one())
+		}
+	}
+	a.start(a.server())
 }
 
 // darkSpell has staff write with no server, among faults, and may then lose an author before a server starts.

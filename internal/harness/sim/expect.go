@@ -22,13 +22,14 @@ func (w *World) expect(l line) error {
 
 func (w *World) factsOf(subject string) (map[string]any, error) {
 	if phones, err := scenario.ParseSelector(subject); err == nil {
-		var local, stamped, copied, carried, locked, seen, silent int
+		var local, stamped, copied, carried, locked, converted, seen, silent int
 		for _, n := range phones.List(len(w.phones)) {
 			status := w.phones[n].app.engine.Status()
 			local += status.Local
 			stamped += status.Stamped
 			copied += status.Copied
 			carried += status.Carried
+			converted += convertedOn(w.phones[n].app.engine)
 			shown, unheard := w.phones[n].viewFacts()
 			seen, silent = seen+shown, silent+unheard
 			for _, it := range w.phones[n].app.engine.Carried().Items() {
@@ -37,7 +38,10 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 				}
 			}
 		}
-		return map[string]any{"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked, "seen": seen, "silent": silent}, nil
+		return map[string]any{
+			"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked,
+			"converted": converted, "seen": seen, "silent": silent,
+		}, nil
 	}
 	m := w.machine(subject)
 	if m.leader == nil {

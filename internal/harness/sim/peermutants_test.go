@@ -37,6 +37,13 @@ var peerMutants = []struct {
 		{"core/server/carried.go", "s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential)", "false"},
 	}},
 	{"lost copies are not made again", "copies-are-made-again", "carried is", []edit{{"core/mesh/copies.go", " && !h.lost", ""}}},
+	{"an outline goes without the index of earlier entries", "copies-of-two-crews-outlive-a-second-server", check.ErrHidden.Error(), []edit{
+		{"core/replication/inplace.go", "r.indexOwed(c, set)", "nil"}, {"core/replication/inplace.go", "case r.worthWithholding(v) &&", "case false &&"},
+	}},
+	{"an author is heard before its holders have brought its writes", "copies-become-duty-in-place", "local is", []edit{
+		{"core/outboxes/listed.go", "if len(l.ids) > 0 {", "if false {"},
+	}},
+	{"a holder's keys are not opened", "copies-that-are-locked-become-duty", "converted is", []edit{{"core/phone/link.go", "p.link.carriedKeys = m.Keys", ""}}},
 	{"old stretches are not locked", "copies-are-locked-after-a-day", "locked is", []edit{{"core/carry/lock.go", "lockAfter = 23 * time.Hour", "lockAfter = 2300 * time.Hour"}}},
 	{"a photo travels with the doses", "copies-many-photos-delay-no-dose", "copied is", []edit{{"core/phone/outbox.go", "o.largeIDs.Add(w.id)", ""}}},
 	{"photos may fill a holder", "copies-of-photos-leave-room-for-doses", "copied is", []edit{{"core/mesh/holder.go", "largeShare = 75", "largeShare = 100"}}},

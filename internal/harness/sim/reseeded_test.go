@@ -11,6 +11,7 @@ import (
 func TestStoriesWithManySeeds(t *testing.T) {
 	for name, seeds := range map[string]struct{ first, count uint64 }{
 		"closing-with-records-of-a-term-with-no-opening": {1, 40},
+		"copies-of-two-crews-outlive-a-second-server":    {1, 40},
 		"leaver-with-a-void-index":                       {86010662, 10},
 	} {
 		t.Run(name, func(t *testing.T) {

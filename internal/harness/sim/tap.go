@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
 )
 
 var (
@@ -34,6 +35,12 @@ func (c *client) noteOrders(data []byte) {
 	if data[0] == eraseKind {
 		c.disk.truth.ReleasedSymbols(must(wire.Decode(data)).(*wire.Erase).Release)
 	}
+	if data[0] == convertKind {
+		c.world.reach(Converted)
+	}
+	if data[0] == takenKind {
+		c.world.reach(AuthorSpared)
+	}
 	if data[0] == askSymbolsKind {
 		c.world.reach(SymbolsFetched)
 	}
@@ -55,7 +62,16 @@ func (c *client) noteUndertakings(data []byte) {
 	for _, held := range must(wire.Decode(data)).(*wire.Ack).Runs {
 		if held.Kept {
 			c.disk.truth.Released(held.Span, nil)
+			c.checkNamedBefore(held.Span.Hull().Last())
 		}
+	}
+}
+
+// checkNamedBefore holds a keeper to invariant 3, as a receipt does an author. A holder makes its runs itself, so no
+// message shows what it has been given.
+func (c *client) checkNamedBefore(at event.Position) {
+	if k := c.link; k != nil && at.Term == k.leader.term && !k.leader.tiny && c.world.reached[Converted] {
+		c.disk.truth.Receipted(at)
 	}
 }
 
@@ -159,6 +175,10 @@ func describe(m wire.Message) string {
 		return describeShares(m, m.Shares)
 	case *wire.Symbols:
 		return describeShares(m, m.Shares)
+	case *wire.Carried:
+		return fmt.Sprintf("%T of %d stretches, and %d in a bundle", m, len(m.Stretches), len(m.Bundle.Stretches))
+	case *wire.Convert:
+		return fmt.Sprintf("%T as %s", m, describe(&wire.Runs{Runs: m.Earlier, Outlines: m.Outlines, Keep: true}))
 	case *wire.Sample:
 		return fmt.Sprintf("%T of %d bytes", m, len(m.Symbol))
 	case *wire.Runs:

@@ -10,7 +10,7 @@ import (
 )
 
 func TestARescueNamesTheCarriedWritesThatItCannotUnlock(t *testing.T) {
-	locked, err := stretch.Stretch{IDs: stretch.Range{Phone: 7, Boot: 1, From: 3, To: 9}}.Lock(&[32]byte{9}, rand.NewChaCha8([32]byte{}))
+	locked, err := stretch.Stretch{IDs: stretch.Range{Phone: 7, Boot: 1, From: 3, To: 9}}.Lock(stretch.Key{}, rand.NewChaCha8([32]byte{}))
 	var pool rescue.Pool
 	if err != nil || pool.Add(bundle.Bundle{Carried: []stretch.Stretch{locked, locked}}) != nil {
 		t.Fatal("the phone was not taken in")

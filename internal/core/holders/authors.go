@@ -1,0 +1,104 @@
+package holders
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/outboxes"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// An author sends its own writes once holders have brought nothing new for this long. That outlasts tailPatience.
+	authorPatience = 4 * time.Second
+	// An author whose writes are copied gives their holders this long to dial, unless staff are waiting on it.
+	holderGrace = 1500 * time.Millisecond
+	// An author's writes are scattered if holders list them in more than so many ranges, which average fewer writes than this.
+	// Each range would cost a signature, on the air and to check.
+	fewRanges  = 32
+	shortRange = 16
+)
+
+// An author is where one phone's writes are carried.
+type author struct {
+	phone     event.PhoneID
+	copies    []carried
+	scattered bool
+	expected  *outboxes.Head // set while the phone is leaving its next writes to holders
+}
+
+// carried is one range of one holder's list.
+type carried struct {
+	by  *holder
+	ids stretch.Range
+}
+
+// index sorts the holders' lists by author, if any has changed.
+func (b *Books) index() {
+	if b.indexed {
+		return
+	}
+	byPhone := map[event.PhoneID][]carried{}
+	distinct := map[stretch.Range]bool{}
+	b.copies = 0
+	for _, h := range b.holders {
+		b.copies += len(h.list.IDs)
+		for _, r := range h.list.IDs {
+			byPhone[r.Phone] = append(byPhone[r.Phone], carried{h, r})
+			distinct[r] = true
+		}
+	}
+	var authors []*author
+	for _, phone := range slices.Sorted(maps.Keys(byPhone)) {
+		copies := byPhone[phone]
+		writes := 0
+		for _, c := range copies {
+			writes += c.ids.Len()
+		}
+		scattered := len(copies) > fewRanges && writes < shortRange*len(copies)
+		authors = append(authors, &author{phone: phone, copies: copies, scattered: scattered, expected: b.author(phone).expected})
+	}
+	b.authors, b.carried, b.indexed = authors, stretch.RangesOf(slices.Collect(maps.Keys(distinct))...), true
+}
+
+// author is never nil. It has no copies if nobody carries the phone's writes.
+func (b *Books) author(phone event.PhoneID) *author {
+	if i, found := slices.BinarySearchFunc(b.authors, phone, func(a *author, phone event.PhoneID) int { return cmp.Compare(a.phone, phone) }); found {
+		return b.authors[i]
+	}
+	return &author{phone: phone}
+}
+
+// Expect decides who is to send the next writes of an author that is here. It returns how many the author must send
+// itself before holders have the next. If that is none, holders are asked for them.
+func (b *Books) Expect(head outboxes.Head) (own int) {
+	a := b.author(head.IDs.Phone)
+	a.expected = nil
+	first := head.IDs.At(head.IDs.From)
+	if a.scattered && !head.Slow || b.forReview.Has(first) || b.now()-max(head.Since, b.asking.progressAt) >= authorPatience {
+		return outboxes.All
+	}
+	own = outboxes.All
+	here := 0 // holders of the first write
+	for _, c := range a.copies {
+		from := max(c.ids.From, first.Counter)
+		if from <= head.IDs.To && c.ids.Has(head.IDs.At(from)) && b.inReach(c.by) && (head.Slow || !c.by.client.Slow()) {
+			own = min(own, int(from-first.Counter))
+			if from == first.Counter {
+				here++
+			}
+		}
+	}
+	holdersMayCome := head.Copied && head.Awaited == 0 && b.now()-head.Since < holderGrace
+	if here >= event.SafeCopies || here > 0 && !holdersMayCome {
+		a.expected = &head
+		b.asking.idle = false
+	}
+	if holdersMayCome || b.asked(a.phone) {
+		return 0
+	}
+	return own
+}

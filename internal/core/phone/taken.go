@@ -1,0 +1,64 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// This file is an author's side of a backlog that the server gets from its holders.
+
+// listBacklog tells the server which writes are waiting, so that it need not ask for those that it can get elsewhere.
+func (p *Phone) listBacklog(m *wire.Report) {
+	queue := p.outbox.queue
+	if len(queue) <= unaskedWrites {
+		return
+	}
+	m.Copied = p.mesh.Copied().Has(queue[len(queue)/2].id)
+	for _, w := range queue {
+		switch n := len(m.Backlog); {
+		case n > 0 && m.Backlog[n-1].Precedes(stretch.Only(w.id)):
+			m.Backlog[n-1].To++
+		case n == wire.MaxBacklogRanges:
+			return
+		default:
+			m.Backlog = append(m.Backlog, stretch.Only(w.id))
+		}
+	}
+}
+
+// onTaken treats some writes as sent. They stay in the outbox, and are back in line on the next connection.
+func (p *Phone) onTaken(m *wire.Taken) error {
+	if !m.IDs.Valid() {
+		return errBadRanges
+	}
+	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool {
+		if !m.IDs.Has(w.id) {
+			return false
+		}
+		w.sent, w.tried = true, true
+		w.changed()
+		p.link.declared--
+		return true
+	})
+	p.link.waiting = !m.Last
+	return nil
+}
+
+// takeLots is takeReceipt for the writes that come with no index.
+func (p *Phone) takeLots(lots stretch.Lots) error {
+	var moved []*pending
+	for _, lot := range lots {
+		span := lot.Span()
+		if !lot.IDs.Valid() || !span.Valid() {
+			return errBadRanges
+		}
+		for i := range uint32(min(lot.IDs.Len(), int(p.outbox.last.Number))) {
+			moved = p.noteStamp(moved, lot.IDs.At(lot.IDs.From+i), event.Position{Term: span.Term, Seq: span.From + i})
+		}
+	}
+	p.outbox.saveReceipt(moved)
+	return nil
+}

@@ -1,0 +1,242 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+)
+
+// Holders already have the writes that they brought. So three of them are sent only an outline, make the run themselves,
+// and keep it. That both names the entries and makes them safe. We call it converting their copies.
+//
+// An outline counts for nothing until it is acknowledged, since its holder may fail to make the run. Meanwhile other keepers
+// are shown no later position, or they would need the index after all. That delays live writes, so if many of those are
+// waiting, keepers are sent the index, and holders convert when they have time. Whatever they cannot convert is copied
+// like any other backlog.
+
+const (
+	// A holder is sent no more outlines in one message once those have this many entries.
+	convertedAtOnce = 8192
+	// A holder has this long for each entry, on top of what any keeper has.
+	convertingTakes = 200 * time.Microsecond
+	// The index of a conversion is withheld from keepers for this long at most.
+	withholdFor = 2 * time.Second
+	// LeastWithheld is the fewest entries whose index is withheld. That of fewer takes less airtime than a round trip does.
+	LeastWithheld = 1024
+	// No index is withheld for this long after many live writes were last waiting.
+	hurryFor = time.Second
+	// A run that a holder makes ends at this many bytes of bodies, and a message has up to four times that.
+	convertedBytes = 1 << 20
+)
+
+// inPlace is the Replicator's record of conversions.
+type inPlace struct {
+	conversions []*conversion // in order of position
+	converting  event.Spans   // their entries
+	withheld    event.Spans   // every position from the first whose index is being withheld
+	hurryUntil  time.Duration
+	outlines    clients.Notes[*clients.Session, outlines]
+
+	owedLots []owedLots
+}
+
+// A conversion is consecutive entries of one page that some holders all carry.
+type conversion struct {
+	span    event.Span
+	bytes   int64 // of bodies, which is more than the run will take
+	since   time.Duration
+	outline func() (run.Outline, error) // safe on any goroutine; nil until it is first sent
+
+	untried, tried []*clients.Session
+	short          int // how many more holders it must be sent to
+}
+
+// outlines are those that a holder was sent last.
+type outlines struct {
+	of  event.Spans
+	due time.Duration
+}
+
+// unanswered is the outlines that a holder has neither acknowledged nor declined.
+func (r *Replicator) unanswered(c *clients.Session) outlines {
+	sent := r.outlines.Of(c)
+	sent.of = sent.of.OfTerm(r.history.Term()).Minus(c.Client.Holdings.Index)
+	if r.Resting(c) || c.Closed {
+		sent.of = nil
+	}
+	return *sent
+}
+
+// Convert has some holders keep entries that have just been stamped, and that they all carry.
+func (r *Replicator) Convert(span event.Span, holders []*clients.Session) {
+	if r.clients.NoCustody {
+		return
+	}
+	for piece := range (event.Spans{span}).ByPage() {
+		read, inMemory := r.history.Ledger.Reader(piece)
+		if !inMemory {
+			continue
+		}
+		entries, _ := read()
+		for len(entries) > 0 {
+			n, bytes := convertible(entries)
+			part := entries[:n]
+			entries = entries[max(n, 1):]
+			if n == 0 {
+				continue
+			}
+			r.conversions = append(r.conversions, &conversion{
+				span:  event.Span{Term: piece.Term, From: part[0].Position.Seq, To: part[n-1].Position.Seq},
+				bytes: bytes, since: r.now(), untried: slices.Clone(holders),
+			})
+			r.converting = r.converting.Union(event.Spans{r.conversions[len(r.conversions)-1].span})
+		}
+	}
+}
+
+// convertible is how many of the first entries go in one run. A large body goes in none, since the server decides where
+// there is room for those.
+func convertible(entries []event.Entry) (n int, bytes int64) {
+	for ; n < len(entries) && bytes < convertedBytes && !run.IsLarge(entries[n]); n++ {
+		bytes += int64(len(entries[n].Body))
+	}
+	return n, bytes
+}
+
+// ConvertingBehind reports whether so much that holders have brought is unnamed that no more should be stamped yet.
+func (r *Replicator) ConvertingBehind() bool {
+	return r.converting.Intersect(r.naming.unnamed).Len() > MostNamedAtOnce-convertedAtOnce
+}
+
+// forKeepers is the part of a set that need not wait for holders.
+func (r *Replicator) forKeepers(set event.Spans) event.Spans {
+	if len(r.converting) == 0 {
+		return set
+	}
+	return set.Minus(r.converting).Minus(r.withheld)
+}
+
+// A Pressure is what SpreadOutlines needs to know of the rest of the server.
+type Pressure struct {
+	StaffWaiting  int  // how many phones have a live write behind their backlog
+	BacklogComing bool // holders have more to bring
+	PhonesFull    bool // what room is left is kept for repairs
+}
+
+// SpreadOutlines gives each idle holder the next outlines that it can take, and decides which indexes to withhold.
+func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
+	if len(r.conversions) == 0 {
+		return
+	}
+	p := pressure()
+	if p.StaffWaiting+r.naming.unnamed.Minus(r.converting).Len() > LiveWrites {
+		r.hurryUntil = r.now() + hurryFor
+	}
+	hurried := r.now() < r.hurryUntil
+	r.converting, r.withheld = nil, nil
+	var idle clients.Queue
+	r.conversions = slices.DeleteFunc(r.conversions, func(v *conversion) bool {
+		v.untried = slices.DeleteFunc(v.untried, func(c *clients.Session) bool { return p.PhonesFull || !r.mayConvert(c, v) })
+		if !r.review(v) {
+			return true
+		}
+		r.converting = r.converting.Extend(v.span)
+		if r.withheld == nil && !hurried && r.worthWithholding(v) && len(v.untried) >= v.short && r.now()-v.since < withholdFor {
+			r.withheld = event.Spans{{Term: v.span.Term, From: v.span.From, To: event.MaxSeq}}
+			r.naming.namedAt = r.now() // so that no receipt gives up on the keepers, and carries that index itself
+		}
+		for _, c := range v.untried {
+			if v.short > 0 && len(r.unanswered(c).of) == 0 {
+				idle.Add(c)
+			}
+		}
+		return false
+	})
+	if hurried && p.BacklogComing { // staff are waiting for what the same holders are compressing
+		return
+	}
+	for _, c := range idle {
+		r.sendOutlines(c, r.conversionsFor(c))
+	}
+}
+
+// mayConvert reports whether a holder can be expected to take a conversion, now or once it has answered the last.
+func (r *Replicator) mayConvert(c *clients.Session, v *conversion) bool {
+	h := c.Client
+	if c.Closed || !c.Fenced || c.Stalled || !h.Keeps() || r.Resting(c) {
+		return false
+	}
+	if sent := r.unanswered(c); len(sent.of) > 0 {
+		return r.now() < sent.due
+	}
+	return h.Space.Free-h.Space.Owed >= v.bytes+clients.LeastRun
+}
+
+// review works out how many more holders a conversion needs, and reports whether there is anything left to wait for.
+func (r *Replicator) review(v *conversion) bool {
+	if v.span.Term != r.history.Term() || !r.unsafe.Overlaps(v.span) {
+		return false
+	}
+	var kept, coming int
+	for _, c := range v.tried {
+		if r.clients.Kept(c.Client, event.Spans{v.span}).Covers(v.span) {
+			kept++
+		} else if sent := r.unanswered(c); sent.of.Overlaps(v.span) && r.now() < sent.due && !c.Stalled {
+			coming++
+		}
+	}
+	v.short = event.SafeCopies - kept - coming
+	return v.short <= 0 || coming > 0 || len(v.untried) > 0
+}
+
+// worthWithholding reports whether a conversion is unnamed, and its index would cost more than waiting for its holders.
+func (r *Replicator) worthWithholding(v *conversion) bool {
+	return v.span.Len() >= min(LeastWithheld, v.span.Page().Len()/4) && r.naming.unnamed.Overlaps(v.span)
+}
+
+// conversionsFor is the first conversions that need a holder. It ends before any that would need a long index to go with it.
+func (r *Replicator) conversionsFor(c *clients.Session) (batch []*conversion) {
+	room := min(c.Client.Space.Free-c.Client.Space.Owed, 4*convertedBytes)
+	entries := 0
+	for _, v := range r.conversions {
+		size := v.bytes + clients.LeastRun
+		switch {
+		case entries >= convertedAtOnce:
+			return batch
+		case v.short > 0 && size <= room && slices.Contains(v.untried, c):
+			batch = append(batch, v)
+			room -= size
+			entries += v.span.Len()
+		case r.worthWithholding(v) && !c.Client.Holdings.Index.Covers(v.span):
+			return batch
+		}
+	}
+	return batch
+}
+
+func (r *Replicator) sendOutlines(c *clients.Session, batch []*conversion) {
+	if len(batch) == 0 {
+		return
+	}
+	var set event.Spans
+	var sources []func() (run.Outline, error)
+	for _, v := range batch {
+		if v.outline == nil {
+			v.outline = sync.OnceValues(r.outline(v.span, run.Whole))
+		}
+		set = set.Extend(v.span)
+		sources = append(sources, v.outline)
+		c.Client.Space.Free -= v.bytes
+		v.untried = slices.DeleteFunc(v.untried, func(other *clients.Session) bool { return other == c })
+		v.tried = append(v.tried, c)
+		v.short--
+	}
+	earlier := r.IndexRuns(delivery.Sources{}, r.indexOwed(c, set))
+	r.lanes.Add(c, delivery.Prompt, delivery.Convert(earlier, sources))
+	*r.outlines.Of(c) = outlines{of: set, due: r.now() + r.patience() + time.Duration(set.Len())*convertingTakes}
+}
