@@ -42,6 +42,7 @@ func (t *Receipts) SendLots() {
 		if safe := all.OfTerm(owed.term).Minus(r.unsafe); len(safe) > 0 && len(r.naming.unnamed.Intersect(safe.FromStart())) == 0 {
 			r.lanes.Add(c, delivery.Prompt, delivery.Ready(&wire.Placed{Lots: owed.lots.Among(safe)}))
 			t.noteSent(c, safe, nil)
+			t.unsafe.Add(c)
 			all = all.Minus(safe)
 		}
 		if len(all) > 0 {
