@@ -129,9 +129,15 @@ func (b *Books) Reported(c *clients.Session) []stretch.SealedKey {
 	return nil
 }
 
-// Reset gives up on what a session was asked for, at the end of its connection or of the term.
+// Reset gives up on what a session was asked for, at the end of its connection or of the term. Its releases are sent
+// again, since a phone ignores one from a term that it knows to be over.
 func (b *Books) Reset(c *clients.Session) {
-	if h := b.find(c.Client); h != nil && h.ask != nil && h.ask.From == c {
+	h := b.find(c.Client)
+	if h == nil {
+		return
+	}
+	h.released = nil
+	if h.ask != nil && h.ask.From == c {
 		h.ask = nil
 		b.asking.idle = false
 	}
