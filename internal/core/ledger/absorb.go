@@ -23,6 +23,8 @@ type work struct {
 	running   bool
 	bytes     int64 // of the page, when its job began
 	urgent    bool
+	fetched   bool // a rebuild brought it, so its ordinary bodies may wait (deferred.go)
+	postponed bool // they are waiting, and it is not in the queue
 	gathering *gathering
 }
 
@@ -41,6 +43,9 @@ func (l *Ledger) Absorb(it runstore.Item) { l.schedule(it.Span.Page()).fresh[it.
 func (l *Ledger) Hurry(page event.Span) {
 	if w := l.undecoded[page]; w != nil {
 		w.urgent = true
+		if w.postponed {
+			l.schedule(page)
+		}
 	}
 }
 
@@ -49,6 +54,10 @@ func (l *Ledger) schedule(page event.Span) *work {
 	if w == nil {
 		w = &work{fresh: map[string]bool{}}
 		l.undecoded[page] = w
+	}
+	if w.postponed {
+		w.postponed = false
+		l.postponed = withoutPage(l.postponed, page)
 	}
 	if !w.queued {
 		w.queued = true
@@ -63,12 +72,18 @@ func (l *Ledger) Absorbing(page event.Span) bool { return l.undecoded[page] != n
 // Decoding reports whether a page has items that no job has finished with. Once it has none, Lacking is up to date.
 func (l *Ledger) Decoding(page event.Span) bool {
 	w := l.undecoded[page]
-	return w != nil && (w.queued || w.running)
+	return w != nil && (w.queued || w.running || w.postponed)
 }
 
 // Behind reports whether any decoded page lacks something that the run store has.
 func (l *Ledger) Behind() bool {
+	if len(l.postponed) > 0 {
+		return true
+	}
 	for page := range l.undecoded {
+		if s := l.decodedPages[page]; s != nil && s.deferred != nil {
+			return true
+		}
 		held := l.HeldIn(page)
 		if slices.ContainsFunc(l.runStore.InPage(page), func(it runstore.Item) bool { return !held.Covers(it.Span) }) {
 			return true
@@ -135,6 +150,7 @@ type task struct {
 	old          decodedPage
 	fresh, items []runstore.Item
 	mayGather    bool
+	inTwoSteps   bool // it takes only the index and the essentials of its one fresh item
 
 	assembly *run.Assembly
 	slice    sliceState
@@ -143,13 +159,21 @@ type task struct {
 	faults   []Fault
 }
 
+// freshItems is those of a page's items that no job has taken.
+func (l *Ledger) freshItems(page event.Span) []runstore.Item {
+	w := l.undecoded[page]
+	return slices.DeleteFunc(slices.Clone(l.runStore.InPage(page)), func(it runstore.Item) bool { return !w.fresh[it.Key] })
+}
+
 func (l *Ledger) job(page event.Span) Job {
 	w := l.undecoded[page]
 	t := &task{old: decodedPage{page: page}, items: slices.Clone(l.runStore.InPage(page))}
-	t.fresh = slices.DeleteFunc(slices.Clone(t.items), func(it runstore.Item) bool { return !w.fresh[it.Key] })
+	t.fresh = l.freshItems(page)
 	if s := l.decodedPages[page]; s != nil {
 		t.old = *s
 	}
+	// Two steps cost more than one, but where decoding is behind, other pages' essentials must not wait for these bodies.
+	t.inTwoSteps = w.fetched && !w.urgent && len(l.queue) > keepingUp && len(t.old.known) == 0 && len(t.items) == 1 && len(t.fresh) == 1 && canWait(t.fresh[0])
 	t.slice = t.old.slice
 	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // a job with nothing fresh is there to make the decoded page
 	if w.gathering != nil {
@@ -185,6 +209,9 @@ func (l *Ledger) finish(w *work, t *task) {
 	}
 	w.gathering = nil
 	l.gathered = slices.DeleteFunc(l.gathered, func(other event.Span) bool { return other == page })
+	if t.inTwoSteps && len(t.faults) == 0 {
+		l.Absorb(t.fresh[0])
+	}
 	if !w.queued {
 		delete(l.undecoded, page)
 	}
@@ -193,6 +220,7 @@ func (l *Ledger) finish(w *work, t *task) {
 	if t.draft != nil && page != filling && !grown {
 		l.install(t.draft)
 	}
+	l.postpone(page)
 }
 
 // A workspace is the memory that a job works in. The ledger lends it to one job after another; a sync.Pool would keep

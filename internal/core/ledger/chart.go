@@ -33,6 +33,7 @@ type Chart struct {
 // The extent is every position that is known to have been stamped. With no thinner, it gives every entry.
 func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin event.Thinner) func() (Chart, error) {
 	v := l.viewOf(l.files.pagesOf(l.sorted, entity))
+	l.hurryDeferred(v.decodedPages)
 	return func() (Chart, error) {
 		r := chartReader{chain: chain{view: v, entity: entity, decodedPages: v.decodedPages}, unnamed: extent.Minus(v.known)}
 		hasher := v.files.hashed.resume(r.chain)

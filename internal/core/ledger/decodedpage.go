@@ -22,7 +22,8 @@ type decodedPage struct {
 
 	// The entries are in a base in the file cache, or else in memory.
 	base       *base
-	supplement *file // the bodies that came after the base was written, in the same groups; nil if none did
+	deferred   *deferral // set while the files lack bodies that are called held
+	supplement *file     // the bodies that came after the base was written, in the same groups; nil if none did
 	entries    []event.Entry
 	refused    bool // the file cache would not take it
 	// For each entry that this server stamped, the hash of its entity or severalCharts. It is quicker to search than the entries.

@@ -51,7 +51,7 @@ func (o Options) maker() string { return fmt.Sprint(o.Release, " ", o.Kinship !=
 
 // digestJob returns a job that writes a digest which is due, or nil.
 func (l *Ledger) digestJob() Job {
-	if l.digesting || l.now < l.nextDigestAt {
+	if l.digesting || len(l.postponed) > 0 || l.now < l.nextDigestAt {
 		return nil
 	}
 	for _, volume := range slices.SortedFunc(maps.Keys(l.undigested), event.Position.Compare) {
@@ -77,7 +77,7 @@ func (l *Ledger) filedIn(volume event.Position) (pages []*decodedPage) {
 		if start, _ := volumeOf(s.page); start != volume {
 			break
 		}
-		if s.base != nil {
+		if s.base != nil && s.deferred == nil {
 			pages = append(pages, s)
 		}
 	}

@@ -29,9 +29,8 @@ type files struct {
 }
 
 // writeBase puts a decoded page in the file cache. If the disk refuses it, the decoded page stays in memory.
-func (f *files) writeBase(w *workspace, m *merger, items []runstore.Item, slice sliceState) *draft {
+func (f *files) writeBase(w *workspace, m *merger, name string, items []runstore.Item, slice sliceState) *draft {
 	entries := m.entries()
-	name := baseName(m.page, items)
 	w.layBase(entries, m.source())
 	w.SliceSeal = slice.seal
 	w.Lacking = slice.lacking
@@ -124,6 +123,9 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 	if len(s.known) == 0 {
 		return nil
 	}
+	if s, err = f.complete(s); err != nil {
+		return err
+	}
 	hull := s.known.Hull()
 	page.entries = slices.Grow(page.entries[:0], hull.Len())[:hull.Len()]
 	page.inBase = slices.Grow(page.inBase[:0], hull.Len())[:hull.Len()]
@@ -211,6 +213,9 @@ func (f *files) readChart(to []event.Entry, s *decodedPage, entity event.Entity)
 	place, found := c.placeOf(entity)
 	if !found {
 		return to, nil
+	}
+	if s, err = f.complete(s); err != nil {
+		return nil, err
 	}
 	rows, err := c.readGroup(f.fileCache, place)
 	if err != nil {

@@ -12,7 +12,8 @@
 //
 // Its invariants:
 //  1. All of it can be recomputed from the runs. So a file that is lost or damaged costs time, and never an answer.
-//  2. A body is called held only once it has been decoded and can be read. No reader waits for a page's decoding.
+//  2. A body is called held only once it is proved by a seal and can be read. A reader waits for a page's decoding only
+//     at the end of a rebuild (deferred.go).
 //  3. A decoded page only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
 //  4. Only the page that is being stamped ever changes in place. The others are replaced, so a View is a snapshot that
 //     any goroutine may read.
@@ -58,6 +59,8 @@ type Ledger struct {
 
 	undecoded      map[event.Span]*work
 	queue          []event.Span // pages with work that has not started
+	postponed      []event.Span // pages whose ordinary bodies wait for a spare core, in order
+	toHold         []event.Span // those that have been postponed since HoldPostponed last looked
 	running        int
 	bytesInJobs    int64        // the size of those jobs' pages
 	gathered       []event.Span // pages with a gathering

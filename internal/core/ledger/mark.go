@@ -69,7 +69,8 @@ func (v *View) Since(earlier Mark) Changes {
 		partial[was.Bounds] = was
 	}
 	var wereWhole event.Hash
-	for _, page := range v.Pages() {
+	for _, s := range v.decodedPages {
+		page := s.asDecoded().describe() // its other bodies count as a change once its fingerprint is known
 		now := c.Mark.add(page)
 		was := partial[page.Bounds]
 		delete(partial, page.Bounds)

@@ -17,6 +17,8 @@ func (f *files) absorb(w *workspace, t *task) {
 	if t.assembly != nil {
 		named := t.old.known.Covers(t.assembly.Span())
 		t.gathered = t.mayGather && named && len(others) == 0 && !t.assembly.Complete()
+	} else if d := t.old.deferred; d != nil && len(others) == 1 && slices.Equal(d.items, t.items) {
+		t.draft, _ = d.decode(f, w)
 	} else if t.old.completedBy(others) {
 		t.draft, _ = f.supplement(w, &t.old, others[0], t.items)
 	}
@@ -66,6 +68,7 @@ func (f *files) merge(w *workspace, t *task, fresh []runstore.Item) {
 	old := &t.old
 	m := newMerger(old.page)
 	m.scratch = &w.scratch
+	m.withoutRest = t.inTwoSteps
 	if len(old.known) > 0 && !t.assemblyReplacesOld() && old.worthReading(fresh) {
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
@@ -87,7 +90,15 @@ func (f *files) merge(w *workspace, t *task, fresh []runstore.Item) {
 		t.faults = append(t.faults, Fault{Shrank: true, Err: ErrStale})
 		return
 	}
-	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
+	t.draft = f.writeBase(w, m, t.baseName(), t.itemsRead(), t.slice)
+}
+
+// baseName names the new base. One that has only part of its item gets a name that no later ledger looks for.
+func (t *task) baseName() string {
+	if t.inTwoSteps {
+		return stem(t.old.page, t.items) + "-essentials" + fileSuffix
+	}
+	return baseName(t.old.page, t.itemsRead())
 }
 
 // worthReading reports whether the next version of a decoded page should start from this one. It need not if the fresh
@@ -118,6 +129,8 @@ type merger struct {
 	added   int          // how many lists of entries have been
 	seal    uint64       // of the last run added
 	scratch *run.Scratch // if set, where the next run is opened
+
+	withoutRest bool // the ordinary bodies are left undecoded
 }
 
 func newMerger(page event.Span) *merger {
@@ -142,6 +155,9 @@ func (m *merger) addItems(st *runstore.Store, items []runstore.Item) (faults []F
 		}
 		r, err := st.Read(it)
 		var entries []event.Entry
+		if m.withoutRest {
+			r = r.Only(run.Index | run.Essential)
+		}
 		if err == nil {
 			entries, err = m.open(&r)
 		}

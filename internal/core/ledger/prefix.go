@@ -29,7 +29,7 @@ func (v *View) Lacks(set event.Spans) (lacked event.Spans) {
 }
 
 // FingerprintOf is what Fingerprint would be if the ledger had nothing outside a set of positions.
-// It reads only the pages that the set cuts through.
+// It reads only the pages that the set cuts through, and those that are not yet decoded.
 func (v *View) FingerprintOf(set event.Spans) (event.Hash, error) {
 	var sum event.SiteFingerprint
 	for _, s := range v.decodedPages {
@@ -37,7 +37,11 @@ func (v *View) FingerprintOf(set event.Spans) (event.Hash, error) {
 		switch {
 		case len(within) == 0:
 		case slices.Equal(within, s.known):
-			sum.AddPage(s.fingerprint)
+			fingerprint, err := v.files.fingerprint(s)
+			if err != nil {
+				return event.Hash{}, err
+			}
+			sum.AddPage(fingerprint)
 		default:
 			entries, err := v.files.entries(s)
 			if err != nil {

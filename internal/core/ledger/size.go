@@ -58,7 +58,7 @@ func (v *View) FiledWeight(entity event.Entity) int64 {
 // measure gives how many of an entity's entries are in a decoded page's files, and about their size as canonical bytes.
 // It counts nothing for a file that cannot be read.
 func (f *files) measure(s *decodedPage, entity event.Entity) (length int, bytes int64) {
-	const savedByRow = 64
+	const savedByRow, usualBody = 64, 256
 	c, ok := f.baseContents(s)
 	if !ok {
 		return 0, 0
@@ -69,6 +69,9 @@ func (f *files) measure(s *decodedPage, entity event.Entity) (length int, bytes 
 	}
 	length = int(c.Lengths[place])
 	bytes = savedByRow*int64(length) + c.bytesAt(place)
+	if s.deferred != nil {
+		bytes += usualBody * int64(length)
+	}
 	if s.supplement != nil {
 		if more, err := f.contentsOf(s, s.supplement); err == nil {
 			bytes += more.bytesAt(place)

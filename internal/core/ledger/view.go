@@ -47,11 +47,24 @@ func findPage(among []*decodedPage, page event.Span) (int, bool) {
 	return slices.BinarySearchFunc(among, page, func(s *decodedPage, page event.Span) int { return event.CompareSpans(s.page, page) })
 }
 
-// Fingerprint is the chain of every page's hash of its entries, second stamps included.
-func (v *View) Fingerprint() (head event.Hash) {
+// Fingerprint is the chain of every page's hash of its entries, second stamps included. At the end of a rebuild it
+// may have to decode many pages.
+func (v *View) Fingerprint() event.Hash {
+	return v.chainOf(func(s *decodedPage) event.Hash {
+		fingerprint, _ := v.files.fingerprint(s) // if that fails, so will any read of the page
+		return fingerprint
+	})
+}
+
+// DecodedFingerprint is Fingerprint without the bodies that are not yet decoded. It reads nothing.
+func (v *View) DecodedFingerprint() event.Hash {
+	return v.chainOf(func(s *decodedPage) event.Hash { return s.asDecoded().fingerprint })
+}
+
+func (v *View) chainOf(fingerprint func(*decodedPage) event.Hash) (head event.Hash) {
 	for _, s := range v.decodedPages {
 		if len(s.known) > 0 {
-			head = event.Link(head, s.fingerprint)
+			head = event.Link(head, fingerprint(s))
 		}
 	}
 	return head

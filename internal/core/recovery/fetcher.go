@@ -138,7 +138,7 @@ func (f *Fetcher) Keep(r run.Run) (Kept, error) {
 	kept := Kept{Item: it, Added: added}
 	kept.Absorbing = added || !h.Ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !h.Ledger.HeldIn(page).Covers(it.Span)
 	if kept.Absorbing {
-		h.Ledger.Absorb(it)
+		f.absorb(it)
 	}
 	if !h.Extent.Covers(it.Span) {
 		f.Resurvey()
@@ -150,4 +150,13 @@ func (f *Fetcher) Keep(r run.Run) (Kept, error) {
 	}
 	f.Pile.Drop(page, f.needless)
 	return kept, nil
+}
+
+// absorb lets the ledger put off the bodies of earlier terms' pages while more are to be fetched.
+func (f *Fetcher) absorb(it runstore.Item) {
+	if h := f.History; f.Planner.Busy() && it.Span.Term != h.Term() {
+		h.Ledger.AbsorbFetched(it)
+	} else {
+		h.Ledger.Absorb(it)
+	}
 }

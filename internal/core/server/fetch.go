@@ -128,6 +128,26 @@ func (s *Server) keepOwn(runs []run.Run) {
 	}
 }
 
+// absorb starts the ledger's jobs. Old pages' ordinary bodies get only the cores that no other job is using, less one
+// for the links while anything is crossing them.
+func (s *Server) absorb() {
+	arriving := s.rebuild.planner.Busy() || s.writes.outboxes.Coming() || s.writes.holders.Coming()
+	if !arriving && s.ledger.HoldPostponed() {
+		s.absorbed()
+	}
+	jobs := s.ledger.Jobs(s.cfg.Workers)
+	spare := s.cfg.Workers
+	if arriving || len(s.writes.replicator.Backlog()) > 0 && s.Transferring() {
+		spare = max(1, spare-1)
+	}
+	for _, job := range append(jobs, s.ledger.SpareJobs(spare-s.jobsOut-len(jobs))...) {
+		s.later(func() func() {
+			finish := job()
+			return func() { finish(); s.absorbed() }
+		})
+	}
+}
+
 // absorbed follows each of the ledger's jobs.
 func (s *Server) absorbed() {
 	s.air.transfers.Wake()

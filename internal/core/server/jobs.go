@@ -81,9 +81,11 @@ func (s *Server) onResult(result any) {
 // later runs work off the server's thread.
 func (s *Server) later(work Job) {
 	epoch := s.epoch
+	s.jobsOut++
 	s.out.Jobs = append(s.out.Jobs, func() func() {
 		finish := work()
 		return func() {
+			s.jobsOut--
 			if s.epoch == epoch {
 				finish()
 			}

@@ -94,6 +94,7 @@ type Server struct {
 	out       Output
 	damage    repair.Log
 	began     time.Duration // when the server was opened
+	jobsOut   int           // how many jobs the host has not finished
 	epoch     int           // counts reloads; a job from an earlier one is dropped
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
@@ -169,12 +170,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.decodeSymbols()
 	s.pump()
 	s.unpackBatches()
-	for _, job := range s.ledger.Jobs(s.cfg.Workers) {
-		s.later(func() func() {
-			finish := job()
-			return func() { finish(); s.absorbed() }
-		})
-	}
+	s.absorb()
 	s.noteSent(s.out.Urgent)
 	s.noteSent(s.out.Durable)
 	out := s.out

@@ -13,7 +13,7 @@ func (s *Server) Status() Status {
 	st := Status{
 		Standing:         standing,
 		Events:           view.Events(),
-		Fingerprint:      view.Fingerprint(),
+		Fingerprint:      view.DecodedFingerprint(),
 		Site:             s.cfg.Identity.SiteName,
 		Stamping:         s.terms.Open() != 0,
 		Positions:        s.history.Stamped().Len(),

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+)
+
+// Three quarters of the work of decoding a page goes on its ordinary bodies, which care seldom needs once they are
+// hours old. A seal covers the compressed bytes, so those bodies are proved as soon as they arrive. A rebuild therefore
+// puts off decoding them:
+//
+//  1. A page is postponed once its index and essentials are decoded and the rest is stored under the same seal. Only
+//     spare cores work on it, and readers do not see the rest yet.
+//  2. When the rebuild has nothing else to wait for, the postponed pages are called held. The first reader of each
+//     decodes it, unless a job has got there first.
+//
+// The ledger stays Behind until the last is decoded, so a site is never called whole on the strength of step 2.
+
+// A deferral is the decoding that a held page still needs. It is safe on any goroutine.
+type deferral struct {
+	before *decodedPage // the page without its ordinary bodies
+	item   runstore.Item
+	items  []runstore.Item
+
+	once  sync.Once
+	draft *draft
+	err   error
+}
+
+// decode gives the page with all its bodies. Only the first caller does the work, and the others wait for it.
+func (d *deferral) decode(f *files, w *workspace) (*draft, error) {
+	d.once.Do(func() { d.draft, d.err = f.supplement(w, d.before, d.item, d.items) })
+	return d.draft, d.err
+}
+
+// complete is the version of a page whose files have all that it holds.
+func (f *files) complete(s *decodedPage) (*decodedPage, error) {
+	if s.deferred == nil {
+		return s, nil
+	}
+	d, err := s.deferred.decode(f, new(workspace))
+	if err != nil {
+		return nil, err
+	}
+	return d.decodedPage, nil
+}
+
+// fingerprint is the hash of a page's entries. It may have to decode them.
+func (f *files) fingerprint(s *decodedPage) (event.Hash, error) {
+	if whole, err := f.complete(s); err == nil {
+		return whole.fingerprint, nil
+	}
+	entries, err := f.recompute(s)
+	var y layout
+	y.describe(event.Pointers(entries))
+	return y.Fingerprint, err
+}
+
+// AbsorbFetched is Absorb for a run that a rebuild has fetched. Its ordinary bodies may be decoded late.
+func (l *Ledger) AbsorbFetched(it runstore.Item) {
+	l.Absorb(it)
+	page := it.Span.Page()
+	l.undecoded[page].fetched = true
+	l.postpone(page)
+}
+
+// canWait reports whether an item is a whole page that leaves no body out.
+func canWait(it runstore.Item) bool {
+	return it.Parts.Has(run.Whole|run.Paged) && !it.Parts.Has(run.Apart)
+}
+
+// restOf is the item with a page's ordinary bodies, if those are all that the page has still to take in.
+func (l *Ledger) restOf(page event.Span) (runstore.Item, bool) {
+	s, fresh := l.decodedPages[page], l.freshItems(page)
+	if s == nil || !s.completedBy(fresh) || !canWait(fresh[0]) || !s.essential.Covers(fresh[0].Span) {
+		return runstore.Item{}, false
+	}
+	return fresh[0], true
+}
+
+// postpone takes a page out of the queue, if it can wait.
+func (l *Ledger) postpone(page event.Span) {
+	w := l.undecoded[page]
+	if w == nil || !w.queued || !w.fetched || w.urgent || w.running || w.gathering != nil {
+		return
+	}
+	if _, ok := l.restOf(page); ok {
+		w.queued = false
+		w.postponed = true
+		l.queue = withoutPage(l.queue, page)
+		i, _ := slices.BinarySearchFunc(l.postponed, page, event.CompareSpans)
+		l.postponed = slices.Insert(l.postponed, i, page)
+		l.toHold = append(l.toHold, page)
+	}
+}
+
+func withoutPage(pages []event.Span, page event.Span) []event.Span {
+	i := slices.Index(pages, page)
+	return slices.Delete(pages, i, i+1)
+}
+
+// SpareJobs starts on up to so many postponed pages, the newest first. It starts none while other pages are queued.
+func (l *Ledger) SpareJobs(most int) (jobs []Job) {
+	for len(jobs) < most && len(l.queue) == 0 && len(l.postponed) > 0 && l.bytesInJobs < MaxBytesInJobs {
+		last := len(l.postponed) - 1
+		page := l.postponed[last]
+		l.postponed = l.postponed[:last]
+		l.undecoded[page].postponed = false
+		jobs = append(jobs, l.job(page))
+	}
+	return jobs
+}
+
+// HoldPostponed calls the postponed pages' bodies held, and reports whether any were not. It waits until no other page
+// is queued, since from then on a reader may be kept waiting, and takes a core.
+func (l *Ledger) HoldPostponed() (gained bool) {
+	if len(l.queue) > 0 {
+		return false
+	}
+	for _, page := range l.toHold {
+		if w := l.undecoded[page]; w == nil || !w.postponed {
+			continue
+		}
+		if it, ok := l.restOf(page); ok {
+			l.hold(l.decodedPages[page], it)
+			gained = true
+		}
+	}
+	l.toHold = nil
+	return gained
+}
+
+func (l *Ledger) hold(before *decodedPage, it runstore.Item) {
+	s := *before
+	s.held = s.known
+	s.heldCount = it.Span.Len()
+	s.items = slices.Clone(l.runStore.InPage(s.page))
+	s.deferred = &deferral{before: before, item: it, items: s.items}
+	s.fingerprint = event.Link(before.fingerprint, before.fingerprint) // it only tells this version from the others
+	l.install(&draft{decodedPage: &s})
+}
+
+// hurryDeferred has jobs help the reader of some pages. They take the newest first, and a reader takes the oldest.
+func (l *Ledger) hurryDeferred(pages []*decodedPage) {
+	for _, s := range pages {
+		if s.deferred != nil {
+			l.Hurry(s.page)
+		}
+	}
+}
+
+// asDecoded is a page without the bodies that are held and not yet decoded.
+func (s *decodedPage) asDecoded() *decodedPage {
+	if s.deferred != nil {
+		return s.deferred.before
+	}
+	return s
+}
