@@ -15,8 +15,15 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// mostContents is how many bytes of tables of contents stay in memory. It is enough for about three weeks of pages.
-const mostContents = 24 << 20
+const (
+	// mostContents is how many bytes of tables of contents stay in memory at a site with so many authors in a page.
+	// It is enough for about three weeks of pages.
+	mostContents = 24 << 20
+	usualAuthors = 200
+	// A larger site has more pages a day, and more patients in each. If one stay's tables did not fit, each read of
+	// a chart would read them all again. So the room grows with the authors, up to so many times.
+	mostTimesUsual = 10
+)
 
 // contents is the table of contents of one file: where each group lies, and whose it is. It is read when it is needed,
 // and is laid out so that reading it costs little more than copying it.
@@ -149,6 +156,7 @@ func (f *files) contentsOf(s *decodedPage, of *file) (*contents, error) {
 		return nil, err
 	}
 	c.file, c.term = of.name, s.page.Term
+	f.contents.growTo(mostContents * min(len(c.Authors)/usualAuthors, mostTimesUsual))
 	f.contents.add(*of, c, int(of.contents.Length))
 	return c, nil
 }
@@ -157,6 +165,7 @@ func (f *files) contentsOf(s *decodedPage, of *file) (*contents, error) {
 type cache[V any] struct {
 	mutex  sync.Mutex
 	byFile *simplelru.LRU[file, weighed[V]]
+	size   int
 	room   int
 }
 
@@ -166,9 +175,19 @@ type weighed[V any] struct {
 }
 
 func newCache[V any](room int) *cache[V] {
-	c := &cache[V]{room: room}
+	c := &cache[V]{size: room, room: room}
 	c.byFile, _ = simplelru.NewLRU(math.MaxInt, func(_ file, old weighed[V]) { c.room += old.bytes }) // fails only for a size of zero
 	return c
+}
+
+// growTo never makes the cache smaller.
+func (c *cache[V]) growTo(size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if size > c.size {
+		c.room += size - c.size
+		c.size = size
+	}
 }
 
 func (c *cache[V]) get(key file) (V, bool) {
