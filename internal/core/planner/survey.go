@@ -68,25 +68,33 @@ type supply struct {
 // supplyOf looks only at the pages that are wanted. Every phone has a few stretches of the others, each different,
 // and joining those would be most of the work.
 func supplyOf(ready []*Holder, wanted event.Spans) supply {
-	var all, fast []runstore.Holdings
+	var fast, slow []runstore.Holdings
 	var wholes, coded []event.Spans
 	for _, h := range ready {
-		held := runstore.Holdings{
-			Index:     h.Holdings.Index.Intersect(wanted),
-			Essential: h.Holdings.Essential.Intersect(wanted),
-			Whole:     h.Holdings.Whole.Intersect(wanted),
-			Sliced:    h.Holdings.Sliced.Intersect(wanted),
-			Paged:     h.Holdings.Paged.Intersect(wanted),
+		for _, holding := range h.Shares {
+			// Most phones have shares of the very same pages.
+			if len(coded) == 0 || !slices.Equal(holding.Spans, coded[len(coded)-1]) {
+				coded = append(coded, holding.Spans)
+			}
 		}
-		all = append(all, held)
-		if !h.Slow() {
+		held := runstore.Holdings{Index: h.Holdings.Index.Intersect(wanted)}
+		held.Essential = h.Holdings.Essential.Intersect(wanted)
+		held.Whole = h.Holdings.Whole.Intersect(wanted)
+		held.Sliced = h.Holdings.Sliced.Intersect(wanted)
+		held.Paged = h.Holdings.Paged.Intersect(wanted)
+		if len(held.Index)+len(held.Essential)+len(held.Whole)+len(held.Sliced)+len(held.Paged) == 0 {
+			continue
+		}
+		if h.Slow() {
+			slow = append(slow, held)
+		} else {
 			fast = append(fast, held)
 		}
 		wholes = append(wholes, held.Whole)
-		coded = append(coded, h.Shares.Spans())
 	}
 	copies := custody.LayersOf(wholes, narrowHolders+1)
-	s := supply{any: unionOf(all), fast: unionOf(fast), twice: copies[1], coded: custody.LayersOf(coded, 1).Top()}
+	s := supply{fast: unionOf(fast), twice: copies[1], coded: custody.LayersOf(coded, 1).Top()}
+	s.any = s.fast.Union(unionOf(slow))
 	if len(ready) > manyHolders && !slices.ContainsFunc(ready, func(h *Holder) bool { return h.Wired }) {
 		s.narrow = copies[0].Minus(copies.Top())
 	}

@@ -128,8 +128,8 @@ func (s *Server) keepOwn(runs []run.Run) {
 	}
 }
 
-// absorb starts the ledger's jobs. Old pages' ordinary bodies get only the cores that no other job is using, less one
-// for the links while anything is crossing them.
+// absorb starts the ledger's jobs. Old pages' ordinary bodies get only the cores that no other job is using, less two
+// for the loop and the links while anything is crossing those.
 func (s *Server) absorb() {
 	arriving := s.rebuild.planner.Busy() || s.writes.outboxes.Coming() || s.writes.holders.Coming()
 	if !arriving && s.ledger.HoldPostponed() {
@@ -138,7 +138,7 @@ func (s *Server) absorb() {
 	jobs := s.ledger.Jobs(s.cfg.Workers)
 	spare := s.cfg.Workers
 	if arriving || len(s.writes.replicator.Backlog()) > 0 && s.Transferring() {
-		spare = max(1, spare-1)
+		spare = max(1, spare-2)
 	}
 	for _, job := range append(jobs, s.ledger.SpareJobs(spare-s.jobsOut-len(jobs))...) {
 		s.later(func() func() {
