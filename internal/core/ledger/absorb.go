@@ -75,14 +75,11 @@ func (l *Ledger) Decoding(page event.Span) bool {
 	return w != nil && (w.queued || w.running || w.postponed)
 }
 
-// Behind reports whether any decoded page lacks something that the run store has.
+// Behind reports whether the run store has anything that is not yet held.
 func (l *Ledger) Behind() bool {
-	if len(l.postponed) > 0 {
-		return true
-	}
-	for page := range l.undecoded {
-		if s := l.decodedPages[page]; s != nil && s.deferred != nil {
-			return true
+	for page, w := range l.undecoded {
+		if w.postponed && len(l.toHold) == 0 {
+			continue
 		}
 		held := l.HeldIn(page)
 		if slices.ContainsFunc(l.runStore.InPage(page), func(it runstore.Item) bool { return !held.Covers(it.Span) }) {

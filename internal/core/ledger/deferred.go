@@ -18,7 +18,7 @@ import (
 //  2. When the rebuild has nothing else to wait for, the postponed pages are called held. The first reader of each
 //     decodes it, unless a job has got there first.
 //
-// The ledger stays Behind until the last is decoded, so a site is never called whole on the strength of step 2.
+// A server says that it is rebuilding until the last is decoded, so a site is never called whole on the strength of step 2.
 
 // A deferral is the decoding that a held page still needs. It is safe on any goroutine.
 type deferral struct {
@@ -115,12 +115,12 @@ func (l *Ledger) SpareJobs(most int) (jobs []Job) {
 	return jobs
 }
 
-// HoldPostponed calls the postponed pages' bodies held, and reports whether any were not. It waits until no other page
-// is queued, since from then on a reader may be kept waiting, and takes a core.
+// CanHoldMore reports whether any postponed page is not yet held, and no other is queued. A reader of a held page may
+// take a core to decode it, which the queue needs more.
+func (l *Ledger) CanHoldMore() bool { return len(l.toHold) > 0 && len(l.queue) == 0 }
+
+// HoldPostponed calls the postponed pages' bodies held, and reports whether any were not.
 func (l *Ledger) HoldPostponed() (gained bool) {
-	if len(l.queue) > 0 {
-		return false
-	}
 	for _, page := range l.toHold {
 		if w := l.undecoded[page]; w == nil || !w.postponed {
 			continue
@@ -128,11 +128,26 @@ func (l *Ledger) HoldPostponed() (gained bool) {
 		if it, ok := l.restOf(page); ok {
 			l.hold(l.decodedPages[page], it)
 			gained = true
+		} else if l.decodedPages[page].deferred == nil { // its run has been lost meanwhile
+			l.schedule(page)
 		}
 	}
 	l.toHold = nil
 	return gained
 }
+
+// Deferring reports whether any page is held and not yet decoded.
+func (l *Ledger) Deferring() bool {
+	for page := range l.undecoded {
+		if s := l.decodedPages[page]; s != nil && s.deferred != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Running is how many pages jobs are working on.
+func (l *Ledger) Running() int { return l.running }
 
 func (l *Ledger) hold(before *decodedPage, it runstore.Item) {
 	s := *before

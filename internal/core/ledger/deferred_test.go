@@ -47,12 +47,12 @@ func TestBodiesThatAreDecodedLateReadAsIfTheyHadNotBeen(t *testing.T) {
 			if readFirst {
 				f.check(all)
 			}
-			if !f.Behind() {
+			if f.Behind() || !f.Deferring() {
 				t.Error("the rebuild could end before its pages are decoded")
 			}
 			f.spareWork()
 			f.check(all)
-			if f.Behind() || early.Fingerprint() != want || f.View().DecodedFingerprint() != want || f.View().Since(mark).Lost {
+			if f.Behind() || f.Deferring() || early.Fingerprint() != want || f.View().DecodedFingerprint() != want || f.View().Since(mark).Lost {
 				t.Error("it does not end as a ledger that decoded everything at once")
 			}
 			if f.Ledger = ledger.Open(f.runStore, f.fileCache, ledger.Options{}); f.Behind() {

@@ -162,9 +162,10 @@ func (s *Server) countAbsent() {
 	start(s, counter.Count(s.now.Mono))
 }
 
-// stillProving reports whether a checkpoint or the counts are about to change what the server says.
+// stillProving reports whether decoding, a checkpoint or the counts are about to change what the server says.
 func (s *Server) stillProving() bool {
-	return s.checkpoints.Busy() || s.directory.consultant.Unpacking() || s.terms.Open() != 0 && s.directory.counter.Busy(s.clients.All)
+	decoding := s.ledger.Deferring() || s.directory.consultant.Unpacking()
+	return decoding || s.checkpoints.Busy() || s.terms.Open() != 0 && s.directory.counter.Busy(s.clients.All)
 }
 
 func (s *Server) sendParts(c *session, parts []directory.Part) {
