@@ -70,7 +70,10 @@ func (v *View) Since(earlier Mark) Changes {
 	}
 	var wereWhole event.Hash
 	for _, s := range v.decodedPages {
-		page := s.asDecoded().describe() // its other bodies count as a change once its fingerprint is known
+		page := s.describe()
+		if s.deferred != nil { // its fingerprint is still to change, as only a partial page's may
+			page.Held = s.asDecoded().held
+		}
 		now := c.Mark.add(page)
 		was := partial[page.Bounds]
 		delete(partial, page.Bounds)
