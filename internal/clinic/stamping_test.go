@@ -108,3 +108,30 @@ func TestAChartReadsTheSameBeforeAndAfterStampingInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatAColleagueHadNotSeenRaisesAnAlert(t *testing.T) {
+	const morphine = `{"drug":"morphine","dose":"5 mg"}`
+	for name, c := range map[string]struct {
+		first, second [2]string // the kind and the body of each
+		ifApart       []string
+	}{
+		"two doses":             {[2]string{"drug_dose", morphine}, [2]string{"drug_dose", morphine}, []string{"late", "dose"}},
+		"two drugs":             {[2]string{"drug_dose", morphine}, [2]string{"drug_dose", `{"drug":"cefazolin"}`}, nil},
+		"an allergy and a dose": {[2]string{"allergy", `{"substance":"latex"}`}, [2]string{"drug_dose", morphine}, []string{"late"}},
+		"two orders":            {[2]string{"drug_order", morphine}, [2]string{"drug_order", morphine}, []string{"duplicate"}},
+		"two triages":           {[2]string{"triage", `{"category":"red"}`}, [2]string{"triage", `{"category":"green"}`}, []string{"triage"}},
+		"a move, and home":      {[2]string{"move", `{"ward":"B"}`}, [2]string{"discharge", `{"outcome":"home"}`}, []string{"place"}},
+	} {
+		for group, want := range [][]string{nil, c.ifApart} {
+			s := &serverless{now: clinictest.New().Now}
+			s.group[1] = group
+			s.write(0, "P", c.first[0], c.first[1])
+			s.write(1, "P", c.second[0], c.second[1])
+			for _, entries := range [][]event.Entry{s.written, s.stamped(rand.New(rand.NewPCG(1, 1)))} {
+				if p, err := siteOf(entries).Patient("P"); err != nil || !slices.Equal(alertKinds(p), want) {
+					t.Errorf("%s, in %d groups: the alerts are %v, want %v: %v", name, group+1, alertKinds(p), want, err)
+				}
+			}
+		}
+	}
+}

@@ -1,7 +1,7 @@
 # N393, N394. Returns and paperwork were told apart wrongly
 
 **Found by** an independent tester (a model), who tried the fixes of N390 and N392. [Named stays](../named-stays.md) replaced the rules and tests below. **N393 is fixed. N394 is fixed only for records that name their stay.**
-A return is in a new stay or under To sort. Paperwork that names its stay brings nobody back. Paperwork that names none can still put a patient under To sort, where one press takes them off.
+A return is in a new stay or under To sort. Paperwork that names its stay brings nobody back. Paperwork that names none can still put a patient under To sort, where one press takes them off. That is a marked doubt, and so a rule and not a fault.
 
 **The cause behind both.** Whether a record is of a new stay is inferred from times that staff may leave out. Each rule that was added for one order of typing has been wrong for another,
 and many true stories give the same records as their opposites.
