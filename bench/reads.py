@@ -70,7 +70,8 @@ class Site:
                 self.address = line["address"]
             if line["msg"] == "standing" and line["term"]:
                 break
-        threading.Thread(target=self.server.stderr.read, daemon=True).start()
+        crash = (line for line in self.server.stderr if not line.startswith(b"{") or b"panic" in line)
+        threading.Thread(target=lambda: [os.write(2, line) for line in crash], daemon=True).start()
 
     def command(self, *args: str) -> Iterator[bytes]:
         process = self.start(*args, "--data", "server")
