@@ -46,6 +46,7 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "3", "patient.allergies": "penicillin", "timeline": "awake",
 		"patient.orders.0.doses_unknown": "true", "patient.orders.1.doses_unknown": "true", "lacks": "Earlier doses",
 	})
+	s.await("/api/v1/board?partial", fields{"patients.0.name": "Amal", "patients.0.allergies": "penicillin", "patients.0.standing.state": "gaps"})
 	s.expect(request{path: "/api/v1/charts/patient/in?complete"}, http.StatusServiceUnavailable, nil)
 	s.expect(request{path: "/api/v1/charts/patient/out"}, http.StatusServiceUnavailable, nil)
 }

@@ -53,6 +53,7 @@ type site struct {
 	stop    func()
 	maxAge  time.Duration // of the bodies on phones that enrol from now on
 	phones  []*phonehost.Host
+	disks   []*memstore.Store // of the phones
 }
 
 func newSite(t testing.TB, phones int, settings server.Config) *site {
@@ -97,6 +98,11 @@ func (s *site) enrol(name string) {
 	w := s.do(request{path: "/api/v1/invitations", body: fmt.Sprintf(`{"name":%q,"ward":"1"}`, name)})
 	st := memstore.New()
 	check(phone.Create(st, must(wire.ParseInvitation(gjson.Get(w.Body.String(), "url").Str)), rand.Reader))
+	s.startPhone(st)
+}
+
+func (s *site) startPhone(st *memstore.Store) {
+	s.disks = append(s.disks, st)
 	engine := must(phone.Open(st, phone.Config{Budget: 1 << 30, SyncPeriod: time.Hour, MaxAge: s.maxAge}))
 	p := phonehost.Start(engine, phonehost.Config{Store: st, Dial: transport.Dialer{}.Dial})
 	s.t.Cleanup(p.Close)

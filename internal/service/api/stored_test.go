@@ -17,8 +17,10 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -112,7 +114,7 @@ func (s *troubledSite) care(phone, wards int) {
 
 // compare holds the server still, and checks the index, each disk that a power cut could have left, and a damaged one.
 func (s *troubledSite) compare(after string) {
-	check(s.api.do(s.t.Context(), func(held *server.Server) {
+	s.whileStill(func(held *server.Server) {
 		s.held = held
 		ctx, today := s.t.Context(), time.Now()
 		fresh := answersOf(ctx, indexOn(s, memstore.NewFileCache()), today)
@@ -137,7 +139,18 @@ func (s *troubledSite) compare(after string) {
 		if s.random.IntN(3) == 0 {
 			s.reopen()
 		}
-	}))
+	})
+}
+
+// whileStill calls f with the server to itself, at a moment when no page is being decoded. A read may wait for such a page.
+func (s *site) whileStill(f func(*server.Server)) {
+	for called := false; !called; time.Sleep(time.Millisecond) {
+		check(s.api.host.Do(s.t.Context(), func(held *server.Server) {
+			if called = !held.Decoding(); called {
+				f(held)
+			}
+		}))
+	}
 }
 
 func (s *troubledSite) set(name, value string) {
@@ -336,4 +349,61 @@ func TestPatientsAreFoundByNameAndBloodByStock(t *testing.T) {
 	s.gives("/blood", "units.#.fate", `["discarded","in_stock"]`)
 	s.gives("/blood?donation=U1&in_stock", "units.#.key", `[]`)
 	s.gives("/blood?donation=U9", "units.#.key", `[]`)
+}
+
+func TestSummariesOutliveAStartThatMustDecodePagesAgain(t *testing.T) {
+	t.Parallel()
+	s, files := withOldCharts(t), memstore.NewFileCache()
+	s.write(0, `{"type":"blood_unit","key":"U1","kind":"blood_receive","body":{}}`)
+	indexOn(s.api.host, files).CatchUp(t.Context())
+	saved := editionsOf(t, indexOn(s.api.host, files))
+	s.stop()
+	disk := must(folder.ReadServer(s.cfg.Dir, folder.KeyFromKit(s.kit)))
+	defer disk.Close()
+	now := clock.System()()
+	started := must(server.Open(disk.Store, memstore.NewFileCache(), server.Config{Identity: disk.Identity.Server}, now))
+	decodesAfterEachLook := backendFunc(func(_ context.Context, f func(*server.Server)) error {
+		f(started)
+		for _, job := range started.Drain(now).Jobs {
+			job()()
+		}
+		return nil
+	})
+	if got := editionsOf(t, indexOn(decodesAfterEachLook, files)); len(saved) != 1 || !slices.Equal(got, saved) {
+		t.Errorf("the rows' editions are %v, and were %v", got, saved)
+	}
+}
+
+// editionsOf changes whenever a unit of blood is folded again.
+func editionsOf(t *testing.T, x *cases.Index) (editions []uint64) {
+	check(x.Blood(t.Context(), false, time.Time{}, func(list cases.List) error {
+		return list.Each(func(row *cases.Row) error {
+			editions = append(editions, row.Edition)
+			return nil
+		})
+	}))
+	return editions
+}
+
+func TestOnlyACopiedPhonesChartsAreFoldedAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	receipt := `{"type":"blood_unit","key":%q,"kind":"blood_receive","body":{}}`
+	s.write(0, fmt.Sprintf(receipt, "U1"))
+	s.write(1, fmt.Sprintf(receipt, "U2"))
+	before := editionsOf(t, s.api.cases)
+
+	copied := s.disks[0].Clone()
+	s.write(0, line("P-1", "note", `{}`))
+	s.startPhone(copied)
+	must(s.phones[3].Write(must(event.ParseWrite([]byte(line("P-2", "note", `{}`))))))
+	s.eventually(func() string {
+		if len(must(cases.Look(t.Context(), s.api.host)).CopiedPhones()) == 0 {
+			return "the copy has not been noticed"
+		}
+		return ""
+	})
+	if after := editionsOf(t, s.api.cases); after[0] == before[0] || after[1] != before[1] {
+		t.Errorf("the rows' editions are %v, and were %v", after, before)
+	}
 }

@@ -2,6 +2,7 @@ package cases
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,10 +10,18 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// errDecoding says that the charts lack entries which the summaries have, and may be about to regain them. After a power
+// cut the newest pages are decoded again, and that must not cost every summary.
+var errDecoding = errors.New("the server is still decoding its history")
+
 // noteChanges makes due every chart whose items may be out of date. It moves the follower's mark only if it succeeds.
 func (f *follower) noteChanges(now *moment) error {
 	changes := now.Since(f.Mark)
-	if basis := f.index.Release + " " + now.zoneRules; changes.Lost || f.Basis != basis {
+	basis := f.index.Release + " " + now.zoneRules
+	if changes.Lost && now.decoding && f.Basis == basis {
+		return errDecoding
+	}
+	if changes.Lost || f.Basis != basis {
 		f.forget()
 		f.Basis = basis
 		changes = now.Since(f.Mark)

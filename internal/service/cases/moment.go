@@ -19,8 +19,9 @@ type moment struct {
 	site        clinic.Site
 	zoneRules   string
 	reportItems string
+	decoding    bool
 
-	// While a rebuild lacks pages, read gives the charts in use their essential records from the directory.
+	// While the site lacks pages, read gives the charts in use their essential records from the directory.
 	read   event.ChartReader
 	lent   []event.Entity
 	lender string
@@ -33,6 +34,7 @@ func look(ctx context.Context, backend Backend) (*moment, error) {
 	m := &moment{heldBack: map[event.PhoneID][]string{}}
 	err := backend.Do(ctx, func(s *server.Server) {
 		m.View = ViewOf(s)
+		m.decoding = s.Decoding()
 		m.standings = s.Standings()
 		m.reportItems = s.Roster().Setting(roster.SettingReportItems)
 	})
@@ -41,7 +43,7 @@ func look(ctx context.Context, backend Backend) (*moment, error) {
 	}
 	exceptions := m.Order()
 	m.site, m.zoneRules, m.read = m.Site(nil), rulesOf(m.Now.Location()), m.Charts
-	if m.fetching() {
+	if m.Standing().Unsettled() && m.Standing().Missing > 0 {
 		m.lent, m.lender = m.Lent()
 		m.read = m.WithLent(m.Charts)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/sorted"
+	"lifeboat/internal/host/wake"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	restFactor = 9
 	// mostTries is how often a read starts again because files changed under it, or were damaged.
 	mostTries = 5
+	// betweenLooks is the pause of a read that waits for pages to be decoded.
+	betweenLooks = 50 * time.Millisecond
 )
 
 // Progress says how many charts have been read, of those that are due. As an error, it says that they have not all been.
@@ -48,6 +51,12 @@ func (f *follower) read(ctx context.Context, wait patience, use func(*reading) e
 		r, err := f.advance(ctx, wait)
 		if r != nil {
 			err = f.use(ctx, r, use)
+		}
+		if errors.Is(err, errDecoding) {
+			if wake.After(ctx, betweenLooks) {
+				continue
+			}
+			return ctx.Err()
 		}
 		if errors.Is(err, sorted.ErrDamaged) || errors.Is(err, ledger.ErrStale) {
 			if failures++; failures < mostTries {
