@@ -34,6 +34,15 @@ func (l *List) markUnknown() {
 		}
 		o.doubt(whyAllUnknown(l.chart.Site.Doubt))
 	}
+	// Until a server stamps a record whose clock has jumped, nothing says when its order began, was given or stops.
+	for _, r := range l.chart.History {
+		if r.Position.Seq != 0 || !r.ClockJumped() || !r.Stands() {
+			continue
+		}
+		if o := cmp.Or(l.byID[r.ID], l.byID[r.Subject()], l.byID[OrderOf(r)]); o != nil {
+			o.doubt(WhyOffline)
+		}
+	}
 }
 
 // doubt marks an open order as one that may have a later dose than the chart shows. It marks a lapsed one too, since that
