@@ -22,6 +22,7 @@ type files struct {
 	contents  *cache[*contents]
 	authors   *cache[map[event.ID]author]
 	hashed    hashed
+	recent    recentReads
 
 	mutex   sync.Mutex
 	damaged []event.Span

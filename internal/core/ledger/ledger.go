@@ -70,7 +70,6 @@ type Ledger struct {
 	now            time.Duration
 	version        uint64
 	faults         []Fault
-	recent         []recentRead // the least recent first
 
 	undigested   map[event.Position]time.Duration // when each volume last changed, if it has since its digest
 	digesting    bool
@@ -156,7 +155,7 @@ func (l *Ledger) install(d *draft) {
 		l.fileStamps(&d.stamps)
 	}
 	l.undigested[volume] = l.now
-	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == s.page })
+	l.files.recent.forget(s.page)
 	l.known = l.known.Union(s.known)
 }
 
@@ -194,11 +193,11 @@ func (l *Ledger) Tick(now time.Duration) {
 	for l.now = now; len(l.retired) > 0 && now-l.retired[0].at > retireAfter; l.retired = l.retired[1:] {
 		l.files.fileCache.Delete(l.retired[0].name)
 	}
-	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
+	l.files.recent.tick(now)
 	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
 	l.endGatherings()
 	for _, page := range l.files.takeDamaged() {
-		l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == page }) // it may have failed
+		l.files.recent.forget(page) // it may have failed
 		l.schedule(page)
 	}
 }

@@ -22,14 +22,23 @@ type recentRead struct {
 	at          time.Duration
 }
 
+// recentReads is those pages. Its methods are safe on any goroutine.
+type recentReads struct {
+	mutex sync.Mutex
+	reads []recentRead // the least recent first
+	now   time.Duration
+}
+
 // Reader returns a function, safe on any goroutine, that gives the known entries of a span within one page as they
 // are now. If quick is set, they are in memory. The caller must not change them.
+//
+// The function keeps no page from the disk in memory, since thousands of receipts may be waiting with one each.
 func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), quick bool) {
 	var entries []event.Entry
 	if s := l.decodedPages[span.Page()]; s != nil && s.base != nil {
-		all := l.readFile(s)
+		f := l.files
 		return func() ([]event.Entry, error) {
-			entries, err := all()
+			entries, err := f.recent.reader(f, s)()
 			return Between(entries, span), err
 		}, false
 	} else if s != nil {
@@ -38,26 +47,43 @@ func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), qu
 	return func() ([]event.Entry, error) { return entries, nil }, true
 }
 
-func (l *Ledger) readFile(s *decodedPage) func() ([]event.Entry, error) {
-	r := recentRead{decodedPage: s, at: l.now}
-	if i := slices.IndexFunc(l.recent, func(r recentRead) bool { return r.decodedPage == s }); i >= 0 {
-		r.read = l.recent[i].read
-		l.recent = slices.Delete(l.recent, i, i+1)
+// reader returns a function that reads a page once for all its callers.
+func (c *recentReads) reader(f *files, s *decodedPage) func() ([]event.Entry, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := recentRead{decodedPage: s, at: c.now}
+	if i := slices.IndexFunc(c.reads, func(r recentRead) bool { return r.decodedPage == s }); i >= 0 {
+		r.read = c.reads[i].read
+		c.reads = slices.Delete(c.reads, i, i+1)
 	} else {
-		r.read = sync.OnceValues(func() ([]event.Entry, error) { return l.files.entries(s) })
+		r.read = sync.OnceValues(func() ([]event.Entry, error) { return f.entries(s) })
 	}
-	l.recent = append(slices.Delete(l.recent, 0, max(0, len(l.recent)+1-maxRecentReads)), r)
-	for len(l.recent) > 1 && l.recentBytes() > maxRecentBytes {
-		l.recent = slices.Delete(l.recent, 0, 1)
+	c.reads = append(slices.Delete(c.reads, 0, max(0, len(c.reads)+1-maxRecentReads)), r)
+	for len(c.reads) > 1 && c.bytes() > maxRecentBytes {
+		c.reads = slices.Delete(c.reads, 0, 1)
 	}
 	return r.read
 }
 
-func (l *Ledger) recentBytes() (bytes int) {
-	for _, r := range l.recent {
+func (c *recentReads) bytes() (bytes int) {
+	for _, r := range c.reads {
 		bytes += r.decodedPage.bytes()
 	}
 	return bytes
+}
+
+// tick forgets the pages that nobody has read lately.
+func (c *recentReads) tick(now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.now = now
+	c.reads = slices.DeleteFunc(c.reads, func(r recentRead) bool { return now-r.at > keepReadFor })
+}
+
+func (c *recentReads) forget(page event.Span) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reads = slices.DeleteFunc(c.reads, func(r recentRead) bool { return r.decodedPage.page == page })
 }
 
 // Between is those of one page's entries, which are in order, that lie in a span.

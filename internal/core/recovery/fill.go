@@ -3,6 +3,7 @@ package recovery
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -108,7 +109,8 @@ func (f *Filler) offerSecondStamps(fetching bool) {
 				continue
 			}
 			if readers[held.Page()] == nil {
-				readers[held.Page()], _ = l.Reader(held.Page())
+				read, _ := l.Reader(held.Page())
+				readers[held.Page()] = sync.OnceValues(read)
 			}
 			f.add(hole, offer{sealed: true, copy: eventAt(held, readers[held.Page()])})
 		}
