@@ -17,7 +17,7 @@ const (
 	// An author whose writes are copied gives their holders this long to dial, unless staff are waiting on it.
 	holderGrace = 1500 * time.Millisecond
 	// An author's writes are scattered if holders list them in more than so many ranges, which average fewer writes than this.
-	// Each range would cost a signature, on the air and to check.
+	// A seal for each would cost more than copying them.
 	fewRanges  = 32
 	shortRange = 16
 )
@@ -73,26 +73,28 @@ func (b *Books) author(phone event.PhoneID) *author {
 }
 
 // Expect decides who is to send the next writes of an author that is here. It returns how many the author must send
-// itself before holders have the next. If that is none, holders are asked for them.
+// itself before holders have the next. If that is none, holders are asked for them, or are waited for.
 func (b *Books) Expect(head outboxes.Head) (own int) {
 	a := b.author(head.IDs.Phone)
 	a.expected = nil
 	first := head.IDs.At(head.IDs.From)
-	if a.scattered && !head.Slow || b.forReview.Has(first) || b.now()-max(head.Since, b.asking.progressAt) >= authorPatience {
+	if b.forReview.Has(first) || b.now()-max(head.Since, b.asking.progressAt) >= authorPatience {
 		return outboxes.All
 	}
 	own = outboxes.All
-	here := 0 // holders of the first write
+	here := 0 // holders that are worth asking for the first write
 	for _, c := range a.copies {
-		from := max(c.ids.From, first.Counter)
-		if from <= head.IDs.To && c.ids.Has(head.IDs.At(from)) && b.inReach(c.by) && (head.Slow || !c.by.client.Slow()) {
-			own = min(own, int(from-first.Counter))
-			if from == first.Counter {
-				here++
-			}
+		ids := head.IDs
+		ids.From, ids.To = max(c.ids.From, ids.From), min(c.ids.To, ids.To)
+		if ids.From > ids.To || ids.Boot != c.ids.Boot || !b.inReach(c.by) || !betterFromHolder(head, ids, c.by) {
+			continue
+		}
+		own = min(own, int(ids.From-first.Counter))
+		if ids.From == first.Counter {
+			here++
 		}
 	}
-	holdersMayCome := head.Copied && head.Awaited == 0 && b.now()-head.Since < holderGrace
+	holdersMayCome := head.Copied && head.Awaited == 0 && !a.scattered && b.now()-head.Since < holderGrace
 	if here >= event.SafeCopies || here > 0 && !holdersMayCome {
 		a.expected = &head
 		b.asking.idle = false
@@ -101,4 +103,12 @@ func (b *Books) Expect(head outboxes.Head) (own int) {
 		return 0
 	}
 	return own
+}
+
+// betterFromHolder reports whether a holder should send some of an author's next writes. A fast author sends its own if
+// they are spread over several crews: it needs no signatures, and no wait between one crew's piece and the next.
+func betterFromHolder(head outboxes.Head, ids stretch.Range, h *holder) bool {
+	nearlyAll := 8*ids.Len() >= 7*head.IDs.Len()
+	long := ids.Len() >= outboxes.All && head.Awaited == 0
+	return head.Slow || !h.client.Slow() && (nearlyAll || long)
 }

@@ -22,8 +22,14 @@ import (
 const (
 	// A holder is sent no more outlines in one message once those have this many entries.
 	convertedAtOnce = 8192
-	// A holder has this long for each entry, on top of what any keeper has.
+	// A holder has this long for each entry, on top of what any keeper has, before another is sent the same outlines.
 	convertingTakes = 200 * time.Microsecond
+	// It has this much longer before it is given up on. Copies cost fifty times the airtime, and a backlog can wait.
+	giveUpAfter = 5 * time.Second
+	// Conversions are gone through again after this long for each, so that thousands take a bounded share of the server's thread.
+	conversionPause = 50 * time.Microsecond
+	// One live write that waits is worth the airtime of so many entries' index.
+	entriesPerLiveWrite = 2048
 	// The index of a conversion is withheld from keepers for this long at most.
 	withholdFor = 2 * time.Second
 	// LeastWithheld is the fewest entries whose index is withheld. That of fewer takes less airtime than a round trip does.
@@ -40,6 +46,7 @@ type inPlace struct {
 	converting  event.Spans   // their entries
 	withheld    event.Spans   // every position from the first whose index is being withheld
 	hurryUntil  time.Duration
+	reviewAt    time.Duration
 	outlines    clients.Notes[*clients.Session, outlines]
 
 	owedLots []owedLots
@@ -52,8 +59,10 @@ type conversion struct {
 	since   time.Duration
 	outline func() (run.Outline, error) // safe on any goroutine; nil until it is first sent
 
+	author         *clients.Session // set if it sent the entries itself, and so will be asked to keep them too
 	untried, tried []*clients.Session
-	short          int // how many more holders it must be sent to
+	withheld       bool // its index is
+	short          int  // how many more holders it must be sent to
 }
 
 // outlines are those that a holder was sent last.
@@ -65,15 +74,19 @@ type outlines struct {
 // unanswered is the outlines that a holder has neither acknowledged nor declined.
 func (r *Replicator) unanswered(c *clients.Session) outlines {
 	sent := r.outlines.Of(c)
-	sent.of = sent.of.OfTerm(r.history.Term()).Minus(c.Client.Holdings.Index)
-	if r.Resting(c) || c.Closed {
+	if len(sent.of) == 0 {
+		return *sent
+	}
+	last := sent.of[len(sent.of)-1] // a message is answered whole
+	if c.Client.Duty.Covers(last) || last.Term != r.history.Term() || r.Resting(c) || c.Closed {
 		sent.of = nil
 	}
 	return *sent
 }
 
 // Convert has some holders keep entries that have just been stamped, and that they all carry.
-func (r *Replicator) Convert(span event.Span, holders []*clients.Session) {
+// The author is nil unless it sent them.
+func (r *Replicator) Convert(span event.Span, holders []*clients.Session, author *clients.Session) {
 	if r.clients.NoCustody {
 		return
 	}
@@ -92,8 +105,9 @@ func (r *Replicator) Convert(span event.Span, holders []*clients.Session) {
 			}
 			r.conversions = append(r.conversions, &conversion{
 				span:  event.Span{Term: piece.Term, From: part[0].Position.Seq, To: part[n-1].Position.Seq},
-				bytes: bytes, since: r.now(), untried: slices.Clone(holders),
+				bytes: bytes, since: r.now(), author: author, untried: slices.Clone(holders),
 			})
+			r.reviewAt = 0
 			r.converting = r.converting.Union(event.Spans{r.conversions[len(r.conversions)-1].span})
 		}
 	}
@@ -124,17 +138,20 @@ func (r *Replicator) forKeepers(set event.Spans) event.Spans {
 // A Pressure is what SpreadOutlines needs to know of the rest of the server.
 type Pressure struct {
 	StaffWaiting  int  // how many phones have a live write behind their backlog
+	Owed          int  // how many writes of those backlogs have yet to come
 	BacklogComing bool // holders have more to bring
 	PhonesFull    bool // what room is left is kept for repairs
 }
 
 // SpreadOutlines gives each idle holder the next outlines that it can take, and decides which indexes to withhold.
 func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
-	if len(r.conversions) == 0 {
+	if len(r.conversions) == 0 || r.now() < r.reviewAt {
 		return
 	}
+	r.reviewAt = r.now() + time.Duration(len(r.conversions))*conversionPause
 	p := pressure()
-	if p.StaffWaiting+r.naming.unnamed.Minus(r.converting).Len() > LiveWrites {
+	waiting := p.StaffWaiting + r.naming.unnamed.Minus(r.backlog).Minus(r.converting).Len()
+	if waiting > LiveWrites && waiting*entriesPerLiveWrite > p.Owed {
 		r.hurryUntil = r.now() + hurryFor
 	}
 	hurried := r.now() < r.hurryUntil
@@ -146,12 +163,13 @@ func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
 			return true
 		}
 		r.converting = r.converting.Extend(v.span)
-		if r.withheld == nil && !hurried && r.worthWithholding(v) && len(v.untried) >= v.short && r.now()-v.since < withholdFor {
+		v.withheld = !hurried && r.worthWithholding(v) && len(v.untried) >= v.short && r.now()-v.since < withholdFor
+		if r.withheld == nil && v.withheld {
 			r.withheld = event.Spans{{Term: v.span.Term, From: v.span.From, To: event.MaxSeq}}
 			r.naming.namedAt = r.now() // so that no receipt gives up on the keepers, and carries that index itself
 		}
 		for _, c := range v.untried {
-			if v.short > 0 && len(r.unanswered(c).of) == 0 {
+			if v.short > 0 && !c.Stalled && len(r.unanswered(c).of) == 0 {
 				idle.Add(c)
 			}
 		}
@@ -168,11 +186,11 @@ func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
 // mayConvert reports whether a holder can be expected to take a conversion, now or once it has answered the last.
 func (r *Replicator) mayConvert(c *clients.Session, v *conversion) bool {
 	h := c.Client
-	if c.Closed || !c.Fenced || c.Stalled || !h.Keeps() || r.Resting(c) {
+	if c.Closed || !c.Fenced || c.Stalled && r.now()-c.LastHeard > giveUpAfter || !h.Keeps() || r.Resting(c) {
 		return false
 	}
 	if sent := r.unanswered(c); len(sent.of) > 0 {
-		return r.now() < sent.due
+		return r.now() < sent.due+giveUpAfter
 	}
 	return h.Space.Free-h.Space.Owed >= v.bytes+clients.LeastRun
 }
@@ -182,16 +200,25 @@ func (r *Replicator) review(v *conversion) bool {
 	if v.span.Term != r.history.Term() || !r.unsafe.Overlaps(v.span) {
 		return false
 	}
-	var kept, coming int
+	var kept, coming, late int
 	for _, c := range v.tried {
 		if r.clients.Kept(c.Client, event.Spans{v.span}).Covers(v.span) {
 			kept++
-		} else if sent := r.unanswered(c); sent.of.Overlaps(v.span) && r.now() < sent.due && !c.Stalled {
+		} else if sent := r.unanswered(c); sent.of.Overlaps(v.span) && r.now() < sent.due {
+			coming++
+		} else if sent.of.Overlaps(v.span) && r.now() < sent.due+giveUpAfter {
+			late++
+		}
+	}
+	if c := v.author; c != nil && !r.worthWithholding(v) {
+		if r.clients.Kept(c.Client, event.Spans{v.span}).Covers(v.span) {
+			kept++
+		} else if !c.Closed && r.backlog.Overlaps(v.span) && r.now()-v.since < withholdFor {
 			coming++
 		}
 	}
 	v.short = event.SafeCopies - kept - coming
-	return v.short <= 0 || coming > 0 || len(v.untried) > 0
+	return v.short <= 0 || coming+late > 0 || len(v.untried) > 0
 }
 
 // worthWithholding reports whether a conversion is unnamed, and its index would cost more than waiting for its holders.
@@ -208,7 +235,7 @@ func (r *Replicator) conversionsFor(c *clients.Session) (batch []*conversion) {
 		switch {
 		case entries >= convertedAtOnce:
 			return batch
-		case v.short > 0 && size <= room && slices.Contains(v.untried, c):
+		case v.short > 0 && size <= room && slices.Contains(v.untried, c) && (v.withheld || r.fewUnnamedUpTo(v)):
 			batch = append(batch, v)
 			room -= size
 			entries += v.span.Len()
@@ -217,6 +244,10 @@ func (r *Replicator) conversionsFor(c *clients.Session) (batch []*conversion) {
 		}
 	}
 	return batch
+}
+
+func (r *Replicator) fewUnnamedUpTo(v *conversion) bool {
+	return r.naming.unnamed.Intersect(event.Spans{v.span}.FromStart()).Len() <= ManyUnnamed
 }
 
 func (r *Replicator) sendOutlines(c *clients.Session, batch []*conversion) {

@@ -130,19 +130,20 @@ func (s *Server) stampDelivery(d holders.Delivery) {
 		return outcome
 	})
 	s.writes.replicator.NoteBacklog(stamped.Positions(), s.working)
-	s.convert(stamped)
+	s.convert(stamped, nil)
 }
 
-// convert has the holders of some newly stamped writes keep their copies of them.
-func (s *Server) convert(stamped stretch.Lots) {
+// convert has the holders of some newly stamped writes keep their copies of them. The author is nil unless it sent them.
+func (s *Server) convert(stamped stretch.Lots, author *session) {
 	for _, piece := range s.writes.holders.Pieces(stamped) {
-		s.writes.replicator.Convert(piece.At, piece.Holders)
+		s.writes.replicator.Convert(piece.At, piece.Holders, author)
 	}
 }
 
 func (s *Server) pressure() replication.Pressure {
 	return replication.Pressure{
-		StaffWaiting: s.writes.outboxes.StaffWaiting(), BacklogComing: s.writes.holders.Asking(), PhonesFull: s.upkeep.accounts.PhonesFull(),
+		StaffWaiting: s.writes.outboxes.StaffWaiting(), Owed: s.writes.outboxes.Owed(),
+		BacklogComing: s.writes.holders.Asking(), PhonesFull: s.upkeep.accounts.PhonesFull(),
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 	}
 	s.writes.replicator.NoteBacklog(stamped.Waited, s.working)
 	if len(b.Events) > replication.LiveWrites {
-		s.convert(stamped.Lots.Among(stamped.Fresh))
+		s.convert(stamped.Lots.Among(stamped.Fresh), b.From)
 	}
 	s.writes.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
 	return true
