@@ -122,9 +122,11 @@ func convertible(entries []event.Entry) (n int, bytes int64) {
 	return n, bytes
 }
 
-// ConvertingBehind reports whether so much that holders have brought is unnamed that no more should be stamped yet.
+// ConvertingBehind reports whether so much is unnamed that no more of what holders bring should be stamped yet. It stops
+// waiting once naming has, since there may be too few keepers.
 func (r *Replicator) ConvertingBehind() bool {
-	return r.converting.Intersect(r.naming.unnamed).Len() > MostNamedAtOnce-convertedAtOnce
+	progressing := r.now()-r.naming.oldestSince < namingPatience+withholdFor
+	return progressing && r.naming.unnamed.Len() > MostNamedAtOnce-convertedAtOnce
 }
 
 // forKeepers is the part of a set that need not wait for holders.
@@ -175,7 +177,7 @@ func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
 		}
 		return false
 	})
-	if hurried && p.BacklogComing { // staff are waiting for what the same holders are compressing
+	if hurried && (p.BacklogComing || p.StaffWaiting > 0) { // staff are waiting for what the same holders are compressing
 		return
 	}
 	for _, c := range idle {

@@ -111,6 +111,7 @@ func (s *Server) stampDeliveries() {
 			return
 		}
 		s.stampDelivery(d)
+		s.Commit() // so that it counts among the unnamed
 		for _, r := range d.Ask.IDs {
 			if h := s.clients.Device(r.Phone); h != nil && h.Session != nil {
 				s.skipCarried(h.Session)

@@ -29,9 +29,6 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 	if !s.writes.outboxes.Any() && !s.writes.holders.Any() {
 		return 0
 	}
-	if s.writes.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
-		return 0
-	}
 	turn := outboxes.Turn{
 		Kind:          kind,
 		OnMedium:      func(h *client) bool { return s.mediumOf(h) == m },
@@ -40,6 +37,9 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 	}
 	if airtime := s.askHolder(turn); airtime > 0 {
 		return airtime
+	}
+	if s.writes.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
+		return 0
 	}
 	c := s.writes.outboxes.Next(turn)
 	if c == nil {
