@@ -112,9 +112,14 @@ func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane 
 		part := set.Within(page)
 		for _, it := range r.history.Runs.InPage(page) {
 			if history.IsPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
+				// A page may be stored in parts. What comes before this one must not arrive after it.
+				earlier := part.Intersect(event.Spans{it.Span}.FromStart()).Minus(event.Spans{it.Span})
+				for _, span := range delivery.Pieces(earlier, limit) {
+					from = append(from, r.sealer.Sealed(made, span, run.Whole))
+				}
 				r.lanes.Add(c, lane, delivery.Runs(like, append(slices.Clip(from), r.sealer.Stored(it))...))
 				from = nil
-				part = part.Minus(it.Carries())
+				part = part.Minus(earlier).Minus(it.Carries())
 			}
 		}
 		for _, span := range delivery.Pieces(part, limit) {
