@@ -28,7 +28,7 @@ fi
 figures='
 def n: if . == null then "-" elif . >= 100 then round else (. * 100 | round) / 100 end;
 [.state, "day", (.routine_air_share, .safe_p99_ms | n)]
-+ [select(.copied_p99_ms) | "outage", (.lost_for_good, .copied_p99_ms, .outage_air_share | n)]
++ [select(.copied_p99_ms) | "outage", (.lost_for_good, .copied_p99_ms, .seen_p99_ms, .outage_air_share | n)]
 + [select(.chart_reads) | "chart", (.chart_read_p99_ms | n), .chart_reads]
 + [.rebuilds[]? | "s", (.settled_s, .rebuild_s, .charts_in_use_s, .essentials_s, .all_phones_s, .backlog_safe_s, .term_open_s, .floor_s | n),
    "air", (.air_bytes / 1e6, .air_over_reference, .fetched_bytes / 1e6 | n), "p99", (.write_p99_ms, .all_stamped_p99_ms, .all_safe_p99_ms | n),
@@ -60,7 +60,7 @@ charts() {
 
 cat >&2 <<'KEY'
 day: share of airtime, ms to safe at p99.  chart: ms at p99, reads.
-outage: writes lost for good, ms to copied at p99, share of airtime.
+outage: writes lost for good, ms to copied and to seen at p99, share of airtime.
 s: settled, rebuild, charts in use, essentials, all phones, backlog safe, term open, floor.  air: MB, over the reference size, MB fetched.
 p99: ms to stamp a write with no backlog, to stamp any write, and for any to be safe.
 use: seconds of airtime in small and large turns up, the same down, slow phones' up and down, and idle.

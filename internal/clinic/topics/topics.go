@@ -3,6 +3,7 @@ package topics
 
 import (
 	"slices"
+	"strconv"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
@@ -20,6 +21,11 @@ var (
 
 // Ward has the records that bring a patient to a ward.
 func Ward(name string) post.Topic { return post.NewTopic(post.Wide, "ward "+stays.WardKey(name)) }
+
+// TriagesBy has one phone's triages. One can be all that says a patient has come to its ward, and they are too many for Patients.
+func TriagesBy(phone event.PhoneID) post.Topic {
+	return post.NewTopic(post.Chart, "triages "+strconv.FormatUint(uint64(phone), 10))
+}
 
 // Care is the topics that have all of a chart but its observations. Doses are apart, so that they never crowd out an allergy.
 func Care(chart event.Entity) []post.Topic {
@@ -66,8 +72,10 @@ func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 	}
 	topics := []post.Topic{otherCare(patient)}
 	switch kind {
-	case record.KindRegister, record.KindDischarge, record.KindMerge, record.KindSplit, record.KindCorrection, record.KindFiling, record.KindTriage:
+	case record.KindRegister, record.KindDischarge, record.KindMerge, record.KindSplit, record.KindCorrection, record.KindFiling:
 		topics = append(topics, Patients)
+	case record.KindTriage:
+		topics = append(topics, TriagesBy(e.ID.Phone))
 	}
 	if kind == record.KindRegister || kind == record.KindMove {
 		if ward := stays.PlaceOf(record.NewRecord(&event.Entry{Event: *e})).Ward; ward != "" {

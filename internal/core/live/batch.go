@@ -14,7 +14,7 @@ const (
 	// Wi-Fi charges for each turn on the air, however little it carries. So a hub sends each subscriber a batch only once in
 	// a period, which grows with their number. Each period runs from that subscriber's last batch, so their turns are spread out.
 	periodPerPeer = 10 * time.Millisecond
-	longestPeriod = 1500 * time.Millisecond
+	longestPeriod = 1300 * time.Millisecond
 	// Another hub's members wait for its period too, so hubs pass posts to each other sooner.
 	hubPeriod = 150 * time.Millisecond
 

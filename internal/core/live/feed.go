@@ -27,7 +27,7 @@ type feed struct {
 	topics  map[post.Topic]bool
 	phones  []event.PhoneID
 	read    uint32        // the number of its last Watch
-	askedAt time.Duration // when that came
+	askedAt time.Duration // when that came, by Time.Running
 
 	fresh    []*Item   // news, which goes in the next batch
 	late     []*Item   // posts that are not news, or did not fit; they go at a backlog's pace
@@ -145,11 +145,11 @@ func (v *View) onWatch(p *peer, w *wire.Watch) error {
 			p.watch = nil
 		}
 	}
-	if w.Serverless && !v.justServed(v.time.Now) {
+	if w.Serverless && !v.justServed(v.time.Running) {
 		v.helpUntil = v.time.Now + lapseAfter
 	}
 	v.keepUntil = v.time.Now + keepFor
-	f.read, f.askedAt, f.owesAnswer = w.Number, v.time.Now, true
+	f.read, f.askedAt, f.owesAnswer = w.Number, v.time.Running, true
 	if !f.started {
 		return nil
 	}
@@ -204,5 +204,5 @@ func (v *View) justServed(at time.Duration) bool {
 
 // lapsed reports whether a peer is to be sent nothing but answers.
 func (v *View) lapsed(p *peer) bool {
-	return p != v.uplink && (v.time.Now-p.feed.askedAt > lapseAfter || v.justServed(p.feed.askedAt))
+	return p != v.uplink && (v.time.Running-p.feed.askedAt > lapseAfter || v.justServed(p.feed.askedAt))
 }

@@ -94,7 +94,7 @@ type View struct {
 
 	serverless bool
 	congested  bool
-	servedAt   time.Duration // when a server last came
+	servedAt   time.Duration // by Time.Running, when a server last came
 	helpUntil  time.Duration // a peer that has no server has asked for something shortly before this
 	keepUntil  time.Duration
 	trimAt     time.Duration
@@ -200,7 +200,7 @@ func (v *View) Step(s Situation) {
 		return
 	}
 	if v.serverless && !s.Serverless {
-		v.servedAt, v.helpUntil = v.time.Now, 0
+		v.servedAt, v.helpUntil = v.time.Running, 0
 	}
 	v.serverless, v.congested = s.Serverless, s.Congested
 	if !v.active() {
@@ -212,7 +212,7 @@ func (v *View) Step(s Situation) {
 	v.chooseUplink(s)
 	v.postOwnWrites()
 	for _, p := range v.peers {
-		v.renewWatch(p)
+		v.renewWatch(p, s.Stagger)
 	}
 	v.sendBatches()
 	v.trim()

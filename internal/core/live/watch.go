@@ -122,7 +122,7 @@ func (v *View) startWatch(p *peer) {
 }
 
 // renewWatch tells a peer of any change in the subscription, and now and then that it still stands.
-func (v *View) renewWatch(p *peer) {
+func (v *View) renewWatch(p *peer, stagger time.Duration) {
 	if v.lapsed(p) {
 		p.watch = nil
 		return
@@ -133,6 +133,9 @@ func (v *View) renewWatch(p *peer) {
 			v.startWatch(p) // two hubs exchange posts over one link
 		}
 		return
+	}
+	if w.renewAt != 0 && v.time.Now-w.renewAt > renewEvery && !v.hub {
+		w.renewAt = v.time.Now + stagger // phones that have stood still together must not renew together from then on
 	}
 	sharesTurn := !v.hub && len(p.feed.fresh) > 0 // with a post that is about to go
 	message := &wire.Watch{Ask: v.time.Now >= w.renewAt || sharesTurn && v.time.Now >= w.renewAt-renewEvery/4}

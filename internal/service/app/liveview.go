@@ -67,9 +67,13 @@ func (a *App) subscribe() {
 			}
 		}
 	}
-	sub.Topics = append(sub.Topics, topics.Patients, topics.Blood)
 	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards))) {
 		sub.Phones = append(sub.Phones, member.Phone)
+		sub.Topics = append(sub.Topics, topics.TriagesBy(member.Phone))
+	}
+	sub.Topics = append(sub.Topics, topics.Patients, topics.Blood)
+	for _, chart := range a.files().Left() { // they may come back, and until then they get no posts
+		sub.Topics = append(sub.Topics, topics.Care(chart)...)
 	}
 	a.view(func(v *live.View) { v.Subscribe(sub) })
 }

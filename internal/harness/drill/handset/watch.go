@@ -100,6 +100,7 @@ func (b *Board) subscribe() {
 		for _, member := range p.Roster().Members() {
 			if member.Ward == b.Ward {
 				sub.Phones = append(sub.Phones, member.Phone)
+				sub.Topics = append(sub.Topics, topics.TriagesBy(member.Phone))
 			}
 		}
 		p.Mesh().View().Subscribe(sub)

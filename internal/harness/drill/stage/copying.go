@@ -16,12 +16,14 @@ const (
 	copiedRest = time.Second
 	// copyPatience is the same while some are not. It outlasts the timeouts by which a phone gives up on a server or a hub.
 	copyPatience = 15 * time.Second
+	// postPatience is the same while posts wait. Those that are left after two batches are beyond the hop's airtime.
+	postPatience = 3 * time.Second
 	// quietAfter is how long, in real time, the air must be idle before the timers are moved on.
 	quietAfter = 2 * time.Millisecond
 )
 
 // copyProgress sums up the copying among some phones. While it changes, they are getting somewhere.
-type copyProgress struct{ uncopied, carried, unseen int }
+type copyProgress struct{ uncopied, carried int }
 
 // AwaitCopies lets the phones that have no server copy the writes of a hop, by the product's own code. They get no
 // more time for that than the hop skipped, and no more airtime. What is left stays uncopied into the time that follows.
@@ -52,8 +54,11 @@ func (s *Stage) AwaitCopies(ctx context.Context) error {
 			changed = spent
 		}
 		patience := copyPatience
-		if last.uncopied == 0 && last.unseen == 0 || len(live) > 0 {
+		if last.uncopied == 0 || len(live) > 0 {
 			patience = copiedRest
+		}
+		if len(live) == 0 && slices.ContainsFunc(phones, func(p *Phone) bool { return p.PostsWaiting() > 0 }) {
+			patience = max(patience, postPatience)
 		}
 		if spent+copyStep > s.lastSkip || spent-changed >= patience || len(live) > 0 && last.uncopied == 0 {
 			return nil
@@ -85,7 +90,6 @@ func progressOf(phones []*Phone) (sum copyProgress) {
 		status, _ := p.Status()
 		sum.uncopied += status.Local + status.Stamped - status.Copied
 		sum.carried += status.Carried
-		sum.unseen += p.PostsWaiting()
 	}
 	return sum
 }

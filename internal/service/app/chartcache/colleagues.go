@@ -100,3 +100,13 @@ func (c *Cache) Reaches(at event.Position) bool {
 	}
 	return at.Seq == 0 || c.list.Header.Held.Union(c.read.Held.Whole).Covers(span)
 }
+
+// Left lists the patients who are in no ward, and whose charts are still kept in full.
+func (c *Cache) Left() (patients []event.Entity) {
+	for entity, card := range c.cards {
+		if card.Depth == Full && card.Ward == "" && record.TypeOf(entity) == record.PatientType {
+			patients = append(patients, entity)
+		}
+	}
+	return patients
+}
