@@ -21,6 +21,9 @@ const (
 	forgiveAfter = 30 * time.Second
 )
 
+// StoodStill is how late a timer must be to show that the phone was not running.
+const StoodStill = 2 * time.Second
+
 // A watch is this phone's subscription at a peer.
 type watch struct {
 	// These are numbers of Watch messages: the first and the last that were sent, the last that the peer has read, and the
@@ -30,6 +33,7 @@ type watch struct {
 	waitsSince time.Duration // by Time.Running, since when an answer has been due
 	overdue    bool
 	renewAt    time.Duration
+	putOff     bool // that time has been moved once
 	topics     map[post.Topic]*coverage
 	phones     []event.PhoneID
 	version    int // of the screens' wishes, when they were last sent
@@ -134,8 +138,8 @@ func (v *View) renewWatch(p *peer, stagger time.Duration) {
 		}
 		return
 	}
-	if w.renewAt != 0 && v.time.Now-w.renewAt > renewEvery && !v.hub {
-		w.renewAt = v.time.Now + stagger // phones that have stood still together must not renew together from then on
+	if w.renewAt != 0 && v.time.Now-w.renewAt > StoodStill && !v.hub && !w.putOff {
+		w.renewAt, w.putOff = v.time.Now+stagger, true // phones that have stood still together must not renew together from then on
 	}
 	sharesTurn := !v.hub && len(p.feed.fresh) > 0 // with a post that is about to go
 	message := &wire.Watch{Ask: v.time.Now >= w.renewAt || sharesTurn && v.time.Now >= w.renewAt-renewEvery/4}
@@ -174,7 +178,7 @@ func (v *View) sendWatch(p *peer, message *wire.Watch) {
 	v.watches++
 	w.sent = v.watches
 	if message.Ask {
-		w.renewAt = v.time.Now + renewHubsEvery
+		w.renewAt, w.putOff = v.time.Now+renewHubsEvery, false
 	}
 	if message.Ask && !v.hub {
 		w.renewAt = v.time.Now + renewEvery - time.Duration(v.cfg.Boot%1024)*time.Millisecond // so that phones drift apart

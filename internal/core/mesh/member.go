@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/live"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -26,6 +27,7 @@ type route struct {
 
 	told    wire.Present  // what this phone last said of itself
 	dueAt   time.Duration // when it must say so again
+	putOff  bool          // that time has been moved once
 	asking  bool          // the answer has not come
 	askedAt time.Duration // by Mesh.running
 
@@ -54,6 +56,10 @@ func (m *Mesh) reportPresence() {
 		if r.strikes < maxStrikes && m.running-r.struckAt > forgiveAfter {
 			r.struckAt = 0
 		}
+		if r.dueAt != 0 && m.now-r.dueAt > live.StoodStill && !r.putOff && m.needsHubs() {
+			// If many phones have stood still together, their reports would fill the channel for half a second.
+			r.dueAt, r.putOff = m.now+m.spread(min(m.perPhone(spreadPerPhone), presentEvery/2)), true
+		}
 		// An idle hub has no use for its own room, which takes some work to find.
 		full := (l.twin == nil || len(m.hub.members) > 1) && m.full()
 		changed := !r.told.Self.Equal(m.self) || r.told.Full != full
@@ -61,7 +67,7 @@ func (m *Mesh) reportPresence() {
 			continue
 		}
 		r.told = wire.Present{Self: m.self, Full: full, Holders: m.author.tally.holders()}
-		r.asking, r.askedAt = true, m.running
+		r.asking, r.askedAt, r.putOff = true, m.running, false
 		r.dueAt = m.now + presentEvery - m.spread(presentEvery/4)
 		m.send(l, new(r.told))
 	}
