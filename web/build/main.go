@@ -25,7 +25,12 @@ const (
 
 // notInlined is packages that mostly decide things, and spend little of a phone's time. They are smaller without inlining.
 // Folding, coding and signing are not among them.
-var notInlined = []string{"lifeboat/internal/core/...", "lifeboat/internal/host/...", "lifeboat/internal/service/...", "log/..."}
+var notInlined = []string{
+	"lifeboat/internal/core/...", "lifeboat/internal/host/...", "lifeboat/internal/service/...", "lifeboat/internal/storage/...",
+	"lifeboat/internal/format/wire", "lifeboat/internal/format/roster", "lifeboat/internal/format/runstore",
+	"lifeboat/internal/format/checkpoint", "lifeboat/internal/format/directory", "lifeboat/internal/format/stretch",
+	"log/...", "net/...", "os", "fmt", "flag", "time", "context", "math/big", decoderModule + "/qrcode/decoder",
+}
 
 func main() {
 	log.SetFlags(0)
