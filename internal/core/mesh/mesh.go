@@ -93,10 +93,12 @@ type Mesh struct {
 	running time.Duration // the part of that time in which the phone was not frozen; it drives every timeout
 	started bool
 
-	servedAt  time.Duration // when the phone last had a server, or started
-	helpUntil time.Duration
-	lingerTo  time.Duration
-	reachedTo time.Duration // until when it is known that other phones can dial this one
+	servedAt   time.Duration // when the phone last had a server, or started
+	answeredAt time.Duration // when a server's address last answered
+	giveWayTo  time.Duration
+	helpUntil  time.Duration
+	lingerTo   time.Duration
+	reachedTo  time.Duration // until when it is known that other phones can dial this one
 
 	links    []*link // in order of number
 	lastLink Link
@@ -171,8 +173,10 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 		m.considerDiscovery()
 		for again := true; again; again = m.deliverLooped() {
 			m.reportPresence()
-			m.watchParcels()
-			m.offer()
+			if !m.givingWay() {
+				m.watchParcels()
+				m.offer()
+			}
 			m.flushHub()
 		}
 		m.stepView()

@@ -67,6 +67,7 @@ type link struct {
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
 func (p *Phone) Connected(now clock.Now, binding []byte) {
 	p.Disconnected(now)
+	p.ServerAnswers(now)
 	hello := &wire.Hello{Version: wire.Version, Bound: binding != nil}
 	if _, err := io.ReadFull(p.cfg.Random, hello.Nonce[:]); err != nil {
 		p.hangUp(err)

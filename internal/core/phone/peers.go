@@ -87,3 +87,7 @@ func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
 }
 
 func (m meshed) CarryLimit() int64 { return m.p.carryLimit() }
+
+// ServerAnswers tells the phone that something has answered at a server's address. A host that learns of that before
+// the link is open calls it then, so that the phone's copying makes way for the handshakes.
+func (p *Phone) ServerAnswers(now clock.Now) { p.mesh.ServerAnswers(now) }

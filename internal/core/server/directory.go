@@ -234,6 +234,11 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 	return source.EarlyReader(entity, thin, s.directory.opened.RecentSince(s.clock.Wall()))
 }
 
+// ChartsAwaitPhones reports whether no chart can be given yet, but as a partial one, because phones or their outboxes are still coming.
+func (s *Server) ChartsAwaitPhones() bool {
+	return s.rebuilding() && !s.heardThoseAwake() && !s.heardEnough()
+}
+
 // heardThoseAwake reports whether the phones that are awake have answered, and their outboxes have come. An early chart
 // claims nothing of the others.
 func (s *Server) heardThoseAwake() bool {

@@ -92,14 +92,12 @@ func (d Dialer) knock(ctx context.Context, network, address string) (net.Conn, e
 	answers := make(chan answer)
 	for {
 		go d.knockOnce(ctx, network, address, answers)
-		lull := transport.NextLull(ctx)
 		select {
 		case a := <-answers:
 			return a.conn, a.err
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
-		case <-time.After(max(transport.Pace(ctx, knockEvery), lull.Gap)):
-		case <-lull.Written:
+		case <-time.After(transport.Pace(ctx, knockEvery)):
 		}
 	}
 }

@@ -3,6 +3,7 @@ package phonehost
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ func TestAPhoneOfALargeSiteRedialsLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startAmong(t, 2*transport.Crowd)
 		time.Sleep(time.Minute)
-		if dials := f.count("home"); dials < 30 || dials > 51 { // a quarter of what a small site's phone makes
+		if dials := f.count("home"); dials < 60 || dials > 101 { // half of what a small site's phone makes
 			t.Errorf("%d dials in a minute", dials)
 		}
 	})
@@ -45,26 +46,30 @@ func startAmong(t *testing.T, phones int) *fixture {
 	return f
 }
 
-func TestAWriteEndsALullAndManyWritesDoNotFloodTheServer(t *testing.T) {
+func TestIdlePhonesSpreadTheirHandshakesAndAWriteStartsOneAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startAmong(t, 180)
-		time.Sleep(2 * earlySearch)
-		for range 10 {
-			time.Sleep(longestLull * 3 / 2)
-			before := f.count("home")
-			f.write(t)
-			time.Sleep(time.Millisecond)
-			if f.count("home") == before {
-				t.Fatal("a write brought no dial")
+		longestWait := func(searched time.Duration) time.Duration {
+			began := time.Now()
+			var dials sync.WaitGroup
+			for range 100 {
+				dials.Go(func() { f.awaitTurn(t.Context(), searched) })
 			}
+			dials.Wait()
+			return time.Since(began)
 		}
-		before := f.count("home")
-		for range 1000 {
-			f.write(t)
-			time.Sleep(3 * time.Millisecond)
+		if wait := longestWait(time.Second); wait != 0 {
+			t.Errorf("a phone that has only just lost its server waits %s", wait)
 		}
-		if dials := f.count("home") - before; dials > 25 {
-			t.Errorf("%d dials in 3 s", dials)
+		if wait := longestWait(time.Minute); wait < longestStagger/2 || wait > longestStagger {
+			t.Errorf("after an outage, handshakes are spread over %s", wait)
+		}
+		time.AfterFunc(100*time.Millisecond, func() { f.write(t) })
+		if wait := longestWait(time.Minute); wait != 100*time.Millisecond {
+			t.Errorf("a write after 100 ms ended the wait after %s", wait)
+		}
+		if wait := longestWait(time.Minute); wait != 0 {
+			t.Errorf("a phone with a fresh write waits %s", wait)
 		}
 	})
 }

@@ -89,8 +89,8 @@ func (f *finder) find(ctx context.Context) *session {
 	if f.lost.IsZero() {
 		f.lost = time.Now()
 	}
-	lost := f.lost
-	ctx = transport.WithLulls(ctx, func() transport.Lull { return f.host.nextLull(lost) })
+	search, lost := ctx, f.lost
+	ctx = transport.OnAnswer(ctx, func() { f.host.awaitTurn(search, time.Since(lost)) })
 	attempts := make(chan attempt)
 	discoveries := make(chan []string)
 	if f.host.cfg.Discover != nil {
@@ -98,8 +98,6 @@ func (f *finder) find(ctx context.Context) *session {
 	}
 	dialling := map[string]bool{}
 	hung := map[string]bool{}
-	dialled := map[string]time.Time{} // when each address was last tried, unless staff have written since
-	var lull transport.Lull
 	round := time.NewTimer(0)
 	defer round.Stop()
 	for first := true; ; {
@@ -115,19 +113,13 @@ func (f *finder) find(ctx context.Context) *session {
 			delete(dialling, a.url)
 			hung[a.url] = hung[a.url] || a.hung
 			f.host.dialFailed(a.err)
-		case <-lull.Written:
-			lull.Written = nil
-			clear(dialled)
-			round.Reset(0)
 		case <-round.C:
 			if f.host.isAsleep() {
 				f.lost = time.Time{}
 				return nil
 			}
-			lull = transport.NextLull(ctx)
 			for _, url := range f.due(first, time.Since(f.lost) >= standbyAfter) {
-				if !dialling[url] && time.Since(dialled[url]) >= lull.Gap-redialAfter { // the next round may be too late
-					dialled[url] = time.Now()
+				if !dialling[url] {
 					dialling[url] = true
 					go f.dial(ctx, url, f.patience(ctx, hung[url]), attempts)
 				}

@@ -64,6 +64,9 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	c := chart{Entity: entity, room: a.lanes.newChartRoom(), last: last, complete: complete}
 	defer c.room.release()
 	err = a.awaitSettled(r, func() (server.Standing, bool, error) {
+		if err := a.awaitOutboxes(r); err != nil {
+			return server.Standing{}, false, err
+		}
 		err := afresh(func() error { return a.foldChart(r.Context(), &c) })
 		return c.Standing, c.Early != nil, err
 	})

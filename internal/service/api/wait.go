@@ -67,6 +67,18 @@ func (a *api) awaitSettled(r *http.Request, read func() (st server.Standing, wil
 	return &reply.Error{Status: http.StatusServiceUnavailable, Err: errors.New(reason + "; add ?partial for what there is"), Detail: markOf(st)}
 }
 
+// awaitOutboxes spares a reader from folding a chart again and again while no chart can be given. It costs little to ask,
+// so it asks often, and the reader is answered as soon as the outboxes are in.
+func (a *api) awaitOutboxes(r *http.Request) error {
+	if partial, err := flag(r, "partial"); partial || err != nil {
+		return err
+	}
+	return poll(r.Context(), a.waits.whole, betweenReads/10, func() (in bool, _ error) {
+		err := a.peek(r.Context(), func(s *server.Server) { in = !s.ChartsAwaitPhones() })
+		return err == nil && in, err
+	})
+}
+
 // awaitSite is awaitSettled for a read of the whole site. It gives the snapshot whose standing was accepted.
 func (a *api) awaitSite(r *http.Request) (snap *server.Snapshot, err error) {
 	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
