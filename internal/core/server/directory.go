@@ -64,7 +64,11 @@ func (s *Server) stillAsking(what directoryAsk) bool {
 }
 
 func (s *Server) askDirectory(from *client, what directoryAsk, wanted directory.Holding) {
-	first, _ := s.startUpload(&upload{session: from.Session, directory: what, parts: wanted}, transfer.Outboxes)
+	kind := transfer.Outboxes
+	if what == forGuide { // it is large, and no chart can be given before the outboxes are in
+		kind = transfer.History
+	}
+	first, _ := s.startUpload(&upload{session: from.Session, directory: what, parts: wanted}, kind)
 	s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: wanted})
 }
 
