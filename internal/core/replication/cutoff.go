@@ -21,6 +21,7 @@ func (r *Replicator) noteCutOff(c *clients.Session) {
 	}
 	if cutOff := r.cutOff.Of(c.Client); len(cutOff.Intersect(unconfirmed)) == 0 {
 		*cutOff = unconfirmed
+		r.wereCut.add(c.Client)
 	}
 }
 
@@ -45,7 +46,7 @@ func (r *Replicator) keepersFor(set event.Spans, overdue bool) iter.Seq[*clients
 		}
 		return c.Peer.Resumable(r.now())
 	}
-	if !overdue && !slices.ContainsFunc(r.clients.All, func(h *clients.Client) bool { return begun(h.Session) > 0 }) {
+	if !overdue && !slices.ContainsFunc(r.wereCut.holders, func(h *clients.Client) bool { return begun(h.Session) > 0 }) {
 		return r.Keepers
 	}
 	keepers := slices.Collect(r.Keepers)

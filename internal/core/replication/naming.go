@@ -42,6 +42,21 @@ type naming struct {
 	indexSentTo event.Spans // what was unnamed then
 }
 
+// farBack is the positions of the newest unnamed entry's term that have more than ManyUnnamed unnamed entries before them.
+func (n *naming) farBack() event.Spans {
+	left := ManyUnnamed + 1
+	for _, span := range n.unnamed {
+		switch {
+		case span.Term != n.unnamed[len(n.unnamed)-1].Term:
+		case span.Len() > left:
+			return event.Spans{{Term: span.Term, From: span.From + uint32(left), To: event.MaxSeq}}
+		default:
+			left -= span.Len()
+		}
+	}
+	return nil
+}
+
 func namedOn(h *clients.Client, of event.Spans) event.Spans {
 	if !h.Keeps() {
 		return nil

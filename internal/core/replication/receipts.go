@@ -23,6 +23,8 @@ const (
 	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
 	// them take a bounded share of the server's thread.
 	retryPause = 20 * time.Microsecond
+	// One that is behind many unnamed entries can seldom go, and is weighed only once in so many of those pauses.
+	pausesWhileFarBack = 16
 )
 
 // Receipts are what authors have yet to be told of their writes: that they are stamped, and then that they are safe.
@@ -45,6 +47,7 @@ type author struct {
 	ripe      event.Spans // those of them that have become safe meanwhile
 	owedSince time.Duration
 	retryAt   time.Duration // the receipt could not go, and is not looked at again before then
+	weighedAt time.Duration // when the index that it would need was last worked out
 
 	pending event.Spans // it has their receipts, and they are not yet safe
 
@@ -120,12 +123,17 @@ func (t *Receipts) Send(round Round, largeSite bool) {
 	atPeak := r.peak.on(r.now()) && !round.WasRebuilding && !round.PhonesFull && !r.clients.NoCustody
 	pause := time.Duration(len(t.debtors)) * retryPause
 	crowded := r.transfers.Downloads(transfer.Prompt) > mostPaced
+	farBack := r.naming.farBack()
 	t.debtors.Serve(func(c *clients.Session) bool {
 		a := t.authors.Of(c)
 		if r.now() < a.retryAt {
 			return false
 		}
 		a.retryAt = r.now() + pause
+		if r.now()-a.weighedAt < pausesWhileFarBack*pause && len(a.owed) > 0 && farBack.Has(a.owed[0].First()) && len(a.ripe) == 0 {
+			return false
+		}
+		a.weighedAt = r.now()
 		due := r.history.Ledger.Held(a.owed)
 		if len(due) == 0 {
 			return len(a.owed) == 0

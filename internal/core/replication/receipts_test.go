@@ -94,3 +94,17 @@ func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T
 		t.Error("it waits too long")
 	}
 }
+
+// BenchmarkWaitingReceipts is one tick of a rebuild in which 2,000 phones wait for keepers to name their backlogs.
+func BenchmarkWaitingReceipts(b *testing.B) {
+	c := newCrowd(b, 2000)
+	c.stamp(2 * shortIndex)
+	for range 5 {
+		c.write(c.phones...)
+	}
+	for b.Loop() {
+		c.clock.Now.Mono += 10 * time.Millisecond
+		c.naming.namedAt = c.clock.Now.Mono
+		c.receipts.Send(Round{WasRebuilding: true}, false)
+	}
+}

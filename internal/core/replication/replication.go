@@ -44,6 +44,7 @@ type Replicator struct {
 
 	keepers clients.Notes[*clients.Session, keeper]
 	cutOff  clients.Notes[*clients.Client, event.Spans] // copies that an earlier connection left unconfirmed
+	wereCut shortlist                                   // the phones that have ever had any of those
 	naming  naming
 	inPlace
 
