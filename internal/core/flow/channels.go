@@ -74,9 +74,7 @@ func (p *Pacer) timeBytes(now time.Duration, r *Request, spread time.Duration) {
 	l := r.link
 	senders := p.senders()
 	a := arrival{bytes: float64(r.bytes), spread: spread, contested: senders > 1}
-	// In a crowd of handshakes, each turn of a request waits for dozens of others. Only a first request is short enough to cross in one.
-	distorted := p.paths.crowded(now) && l.Measured() && r.bytes > aggregate
-	if r.bytes >= leastTimed && !distorted {
+	if r.bytes >= leastTimed {
 		// Unlike a spread, this time cannot flatter a phone for long: what one request gains, the next loses.
 		could := max(r.asked+p.paths.trip(l), l.finished)
 		seen := max(float64(max(now-could, spread))/float64(r.bytes), leastCost)
