@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/live"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -21,6 +22,12 @@ const (
 
 // View is the phone's live view of what its colleagues write.
 func (m *Mesh) View() *live.View { return m.view }
+
+// ViewAt is View for a caller that asks how long ago things were. The phone may have slept since its last input.
+func (m *Mesh) ViewAt(now clock.Now) *live.View {
+	m.advance(now)
+	return m.view
+}
 
 func (m *Mesh) openView() {
 	m.view = live.New(live.Config{

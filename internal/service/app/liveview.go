@@ -22,7 +22,7 @@ const posted event.State = "posted"
 
 // view calls f with the engine's live view to itself.
 func (a *App) view(f func(*live.View)) {
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { f(p.Mesh().View()) })
+	a.host.Do(func(p *phone.Phone, now clock.Now) { f(p.Mesh().ViewAt(now)) })
 }
 
 func (a *App) inTouch() (inTouch bool) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -264,6 +265,26 @@ func TestAPatientWhoLeftEarlyInAnOutageIsForgotten(t *testing.T) {
 		}
 		if kept := w.bea.files().History(patient("P-2")); len(kept) > 0 {
 			t.Errorf("the phone keeps %d of their records", len(kept))
+		}
+	})
+}
+
+func TestAnAppThatHasJustWokenVouchesForNobody(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		var slept atomic.Int64
+		w.bea.Close()
+		w.bea = w.open(Config{Store: w.bea.records, Cache: w.bea.cache, Clock: func() clock.Now {
+			now := w.clock()
+			now.Wall += slept.Load() // its monotonic clock stands still meanwhile
+			return now
+		}})
+		w.work(time.Minute)
+		w.loseServer()
+		w.bea.wantDue(drugs.DueYes)
+		synctest.Wait()
+		slept.Store(time.Hour.Milliseconds())
+		if w.bea.inTouch() {
+			w.t.Error("it takes word from an hour ago for new")
 		}
 	})
 }

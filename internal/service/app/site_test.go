@@ -222,8 +222,8 @@ func (s *testSite) truth() clinic.Site {
 	author := func(id event.ID) string { return strings.TrimPrefix(names.Author(id), server.OutsideAuthor) }
 	var index clinic.Index
 	s.do(func(srv *server.Server) {
-		for entity := range srv.Snapshot().Entities() {
-			index.Add(entity)
+		for entity, err := range srv.Snapshot().Entities() {
+			index.Add(must(entity, err))
 		}
 	})
 	return clinic.Site{Author: author, Kin: index.Kin, Staffed: stays.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
