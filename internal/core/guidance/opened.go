@@ -48,7 +48,7 @@ func (o *Opened) Await(pages event.Spans, level run.Parts, has func(event.Span, 
 	left := maxAwaitedByChart
 	for _, page := range slices.Backward(pages.Pages()) {
 		if has(page, level).Covers(page) {
-			o.history.Ledger.Hurry(page)
+			o.history.Ledger.Hurry(page, level)
 			delete(o.pages, page)
 			continue
 		}
@@ -67,8 +67,15 @@ func (o *Opened) Await(pages event.Spans, level run.Parts, has func(event.Span, 
 // can come as fast as the ledger takes them, and would keep it waiting until the last.
 func (o *Opened) Arrived(it runstore.Item, wall int64) {
 	page := it.Span.Page()
-	if page.Term != o.history.Term() && (o.Awaited(page) != 0 || !it.Parts.Has(run.Paged) || it.Time >= o.RecentSince(wall)) {
-		o.history.Ledger.Hurry(page)
+	if page.Term == o.history.Term() {
+		return
+	}
+	level := o.Awaited(page)
+	if !it.Parts.Has(run.Paged) || it.Time >= o.RecentSince(wall) {
+		level = run.Whole
+	}
+	if level != 0 {
+		o.history.Ledger.Hurry(page, level)
 	}
 }
 

@@ -21,10 +21,10 @@ type work struct {
 	fresh     map[string]bool // keys of the items that are not in the decoded page
 	queued    bool
 	running   bool
-	bytes     int64 // of the page, when its job began
-	urgent    bool
-	fetched   bool // a rebuild brought it, so its ordinary bodies may wait (deferred.go)
-	postponed bool // they are waiting, and it is not in the queue
+	bytes     int64     // of the page, when its job began
+	urgent    run.Parts // the parts that somebody is waiting for
+	fetched   bool      // a rebuild brought it, so its ordinary bodies may wait (deferred.go)
+	postponed bool      // they are waiting, and it is not in the queue
 	gathering *gathering
 }
 
@@ -39,11 +39,11 @@ type Fault struct {
 // Absorb queues a new item to be decoded, and added to what is known of its page.
 func (l *Ledger) Absorb(it runstore.Item) { l.schedule(it.Span.Page()).fresh[it.Key] = true }
 
-// Hurry puts what is queued for a page ahead of other pages' work.
-func (l *Ledger) Hurry(page event.Span) {
+// Hurry puts some parts of what is queued for a page ahead of other pages' work.
+func (l *Ledger) Hurry(page event.Span, parts run.Parts) {
 	if w := l.undecoded[page]; w != nil {
-		w.urgent = true
-		if w.postponed {
+		w.urgent |= parts
+		if w.postponed && parts.Has(run.Rest) {
 			l.schedule(page)
 		}
 	}
@@ -128,7 +128,7 @@ func (l *Ledger) Jobs(limit int) (jobs []Job) {
 // sooner puts first the pages that have been hurried, and last those that lack only ordinary bodies. Otherwise the
 // newer goes first, since resent writes wait for it.
 func (l *Ledger) sooner(a, b event.Span) bool {
-	if urgent := l.undecoded[a].urgent; urgent != l.undecoded[b].urgent {
+	if urgent := l.undecoded[a].urgent != 0; urgent != (l.undecoded[b].urgent != 0) {
 		return urgent
 	}
 	if canWait := l.hasEssentialsOnly(b); canWait != l.hasEssentialsOnly(a) {
@@ -170,7 +170,7 @@ func (l *Ledger) job(page event.Span) Job {
 		t.old = *s
 	}
 	// Two steps cost more than one, but where decoding is behind, other pages' essentials must not wait for these bodies.
-	t.inTwoSteps = w.fetched && !w.urgent && len(l.queue) > keepingUp && len(t.old.known) == 0 && len(t.items) == 1 && len(t.fresh) == 1 && canWait(t.fresh[0])
+	t.inTwoSteps = w.fetched && !w.urgent.Has(run.Rest) && len(l.queue) > keepingUp && len(t.old.known) == 0 && len(t.items) == 1 && len(t.fresh) == 1 && canWait(t.fresh[0])
 	t.slice = t.old.slice
 	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // a job with nothing fresh is there to make the decoded page
 	if w.gathering != nil {

@@ -85,7 +85,7 @@ func (l *Ledger) restOf(page event.Span) (runstore.Item, bool) {
 // postpone takes a page out of the queue, if it can wait.
 func (l *Ledger) postpone(page event.Span) {
 	w := l.undecoded[page]
-	if w == nil || !w.queued || !w.fetched || w.urgent || w.running || w.gathering != nil {
+	if w == nil || !w.queued || !w.fetched || w.urgent.Has(run.Rest) || w.running || w.gathering != nil {
 		return
 	}
 	if _, ok := l.restOf(page); ok {
@@ -163,7 +163,7 @@ func (l *Ledger) hold(before *decodedPage, it runstore.Item) {
 func (l *Ledger) hurryDeferred(pages []*decodedPage) {
 	for _, s := range pages {
 		if s.deferred != nil {
-			l.Hurry(s.page)
+			l.Hurry(s.page, run.Whole)
 		}
 	}
 }

@@ -88,3 +88,15 @@ func TestAHeldPageWhoseRunIsLostBeforeItsDecodingGivesNoPartialAnswer(t *testing
 		t.Error("the ledger does not say that it has lost anything")
 	}
 }
+
+func TestAChartThatWaitsForEssentialsHurriesNoOtherBodies(t *testing.T) {
+	f := newFixture(t, deferredPages)
+	f.rebuild(run.Index|run.Essential, run.Whole)
+	page := f.entries[0].Position.Page()
+	if f.Hurry(page, run.Index|run.Essential); f.work() != 0 {
+		t.Error("bodies that nobody waits for were decoded at once")
+	}
+	if f.Hurry(page, run.Whole); f.work() != 1 {
+		t.Error("bodies that a reader waits for were not")
+	}
+}
