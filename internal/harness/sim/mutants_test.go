@@ -103,7 +103,7 @@ var mutants = []struct {
 		{"core/custody/tally.go", "min(claimed[share.Essentials], claimed[share.Rest]) >= twice", "claimed != counts{}"},
 		{"core/custody/symbols.go", "held < level[layer] &&", "held < level[layer] && p.copiesLeft(page) > 0 &&"},
 	}},
-	{"a body that is held and not yet decoded is left out of its chart", check.ErrDiffers, []edit{{"core/ledger/deferred.go", "	if s.deferred == nil {\n		return s, nil", "	if true {\n		return s, nil"}}},
+	{"a body that is held and not yet decoded is left out", check.ErrHidden, []edit{{"core/ledger/deferred.go", "	if s.deferred == nil {\n		return s, nil", "	if true {\n		return s, nil"}}},
 	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/recovery/symbols.go", "_, err := keep(result.Run); err != nil", "keep == nil"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"format/share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
 	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "if r, err := g.decodeUndamaged(); err == nil {", "if r, err := (run.Run{}), ErrTooFew; err != nil {"}}},
