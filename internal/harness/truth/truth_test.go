@@ -99,3 +99,10 @@ func TestAFailingStoryShrinksAndReplays(t *testing.T) {
 		t.Errorf("want a registration and a triage that still fail, got %v with %v", read, again)
 	}
 }
+
+// This story fails only among others, whose records leave the phone behind the server's list of charts.
+func TestACorrectedDischargeIsBackOnABoardThatIsBehind(t *testing.T) {
+	if findings := Play(t, Sites(13088700, storiesOnSite)[0], Options{}).Findings; len(findings) > 0 {
+		t.Error(findings)
+	}
+}

@@ -178,7 +178,7 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 		for _, s := range family {
 			b.tie(entity, s.Chains)
 			b.tie(patient(s.Key), s.Chains)
-			if !followed && files.Card(entity).Depth == chartcache.Brief && !files.Behind(entity) && s.InCare() && s.InWard(ward) {
+			if !followed && files.Card(entity).Depth == chartcache.Brief && s.InCare() && s.InWard(ward) {
 				files.Follow(entity, now()) // a correction has brought them back, and the server may be gone before its list says so
 				followed = true
 			}
