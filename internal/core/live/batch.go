@@ -111,8 +111,24 @@ func (v *View) charge(bytes int) {
 		v.paid = max(v.paid, v.clock)
 	}
 	if v.hub {
-		v.paid += time.Duration(bytes+turnBytes) * time.Second / airRate
+		v.paid += time.Duration(bytes+turnBytes) * time.Second / time.Duration(v.rate())
 	}
+}
+
+// rate is this hub's part of airRate. Hubs share one channel, so each goes by its share of the phones that are in touch.
+func (v *View) rate() int {
+	mine, all := 1, 1
+	for _, p := range v.peers {
+		if p.feed.started {
+			mine++
+		}
+	}
+	for _, h := range v.heard {
+		if v.clock-h.at < InTouchFor {
+			all++
+		}
+	}
+	return min(max(airRate*mine/all, airRate/5), airRate)
 }
 
 // current reports whether word of who has been heard would overtake no post. A subscriber allows for the topics that it is

@@ -9,16 +9,21 @@ import (
 )
 
 // Two phones' posts of a topic mostly differ in the newest few. So a digest's newest mark sums up newestMark posts, and each
-// older one markGrowth times as many. To mend a difference then costs a few times its distance from the end.
+// older one markGrowth times as many, up to largestMark. That bounds what one difference costs: two full topics nearly always
+// differ in their oldest posts.
 const (
-	newestMark = 8
-	markGrowth = 4
+	newestMark  = 8
+	markGrowth  = 4
+	largestMark = 64
 )
 
 // digest sums up the pool's posts of a topic.
 func (p *pool) digest(topic post.Topic) wire.Digest {
 	d := wire.Digest{Topic: topic}
-	for items, size := p.of(topic), newestMark; len(items) > 0; size *= markGrowth {
+	for items, size := p.of(topic), newestMark; len(items) > 0; size = min(size*markGrowth, largestMark) {
+		if len(d.Marks) == wire.MaxMarks-1 { // the topic is far over its limit
+			size = len(items)
+		}
 		from := countThrough(items, items[max(0, len(items)-size)].second-1)
 		d.Marks = append(d.Marks, markOf(items[from:], items[len(items)-1].second))
 		items = items[:from]

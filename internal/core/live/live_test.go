@@ -167,3 +167,17 @@ func TestADigestBringsWhatIsLacked(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoFullTopicsThatWereTrimmedApartCostLittleToCompare(t *testing.T) {
+	topic := post.NewTopic(post.Wide, "blood")
+	hub, member := newPool(), newPool()
+	for n := range topic.Limit() + 1 {
+		it := &Item{hash: uint64(n + 1), second: int64(n), topics: []post.Topic{topic}}
+		if member.add(it); n > 0 {
+			hub.add(it)
+		}
+	}
+	if sent, _ := hub.compare(member.digest(topic)); len(sent) > largestMark {
+		t.Errorf("%d posts are sent again", len(sent))
+	}
+}

@@ -77,8 +77,9 @@ type Output struct {
 
 // A Situation is how the phone stands with its server and its disk.
 type Situation struct {
-	Served bool // a server is taking its writes
-	Halted bool // it can promise nothing: it is not enrolled, or is revoked, or its disk is full
+	Served  bool // a server is taking its writes
+	Joining bool // it is linked to a server that is new to it or is rebuilding, and so may be slow to answer
+	Halted  bool // it can promise nothing: it is not enrolled, or is revoked, or its disk is full
 }
 
 // A Mesh is one boot's dealings with other phones.
@@ -96,6 +97,7 @@ type Mesh struct {
 	servedAt   time.Duration // when the phone last had a server, or started
 	answeredAt time.Duration // when a server's address last answered
 	giveWayTo  time.Duration
+	joinedAt   time.Duration // when it was last joining one
 	helpUntil  time.Duration
 	lingerTo   time.Duration
 	reachedTo  time.Duration // until when it is known that other phones can dial this one
@@ -163,6 +165,9 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 		m.view.Clear()
 	}
 	m.halted = s.Halted
+	if s.Joining {
+		m.joinedAt = m.now
+	}
 	if s.Served {
 		m.servedAt = m.now
 	}

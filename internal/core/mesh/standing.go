@@ -10,3 +10,6 @@ func (m *Mesh) InTouch() bool {
 // Alone reports whether the phone has looked for other phones in vain, or knows of none. A phone that is still waiting for
 // its turn to dial is neither alone nor in touch.
 func (m *Mesh) Alone() bool { return !m.working() || !m.InTouch() && !m.hopeful() }
+
+// Phones is about how many the site has in use.
+func (m *Mesh) Phones() int { return m.site.phones }

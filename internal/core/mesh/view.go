@@ -50,7 +50,7 @@ func (l *link) viewRoute() live.Route {
 
 func (m *Mesh) stepView() {
 	s := live.Situation{
-		Serverless: m.serverless(), Lag: m.author.lag, Congested: m.now < m.hub.congestedUntil,
+		Serverless: m.serverless() && m.now-m.joinedAt >= aloneAfter, Lag: m.author.lag, Congested: m.now < m.hub.congestedUntil,
 		IsMember: func(phone event.PhoneID) bool { return m.hub.memberOf(phone) != nil },
 		Stagger:  m.spread(m.perPhone(staggerPerPhone)),
 		Standby:  len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself
@@ -68,5 +68,5 @@ func (m *Mesh) stepView() {
 // inRush reports whether the phone has only just lost its server. Handshakes and the first copies then need the air.
 func (m *Mesh) inRush() bool {
 	wait := m.perPhone(viewWaitPerPhone)
-	return m.now-m.servedAt < wait+m.spread(wait)
+	return m.now-max(m.servedAt, m.joinedAt) < wait+m.spread(wait)
 }

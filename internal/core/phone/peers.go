@@ -42,8 +42,9 @@ func (p *Phone) drainMesh(now clock.Now) {
 	}
 	var copied stretch.Ranges
 	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{
-		Served: p.served(now),
-		Halted: !listed || revoked || p.id.Token != nil || p.id.retired || p.durability.noRoom,
+		Served:  p.served(now),
+		Joining: p.joining(now),
+		Halted:  !listed || revoked || p.id.Token != nil || p.id.retired || p.durability.noRoom,
 	})
 	for id := range copied.All() {
 		if p.outbox.isLocal(id) {
@@ -62,6 +63,14 @@ func (p *Phone) served(now clock.Now) bool {
 	default:
 		return l.pinged == 0 || now.Mono-l.pinged < unservedAfter+l.slack()/2
 	}
+}
+
+// joining reports whether a server's slow answers are more likely a crowd than its death. If the live view started again
+// at each of those, it would keep the channel full, and the answers slow.
+func (p *Phone) joining(now clock.Now) bool {
+	const crowdedPerPhone = 200 * time.Millisecond
+	l := p.link
+	return l != nil && l.server != nil && (l.news.Rebuilding || now.Mono-l.began < min(crowdedPerPhone*time.Duration(p.mesh.Phones()), time.Minute))
 }
 
 // reportListening tells the server that the phone could be a hub, whenever there is news of that.

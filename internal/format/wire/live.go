@@ -21,7 +21,7 @@ func init() {
 // Limits on the live view's messages.
 const (
 	MaxTopics = 8192 // in any list, and in one subscription
-	MaxMarks  = 16   // of one topic
+	MaxMarks  = 48   // of one topic
 	MaxHeard  = 8192 // phones in any list
 	MaxPosted = 64   // ranges in a Heard
 )
