@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -30,9 +29,13 @@ import (
 )
 
 const (
-	// A phone that is asked for its roster has this long before the next one is asked too.
+	// A phone that is asked for its roster has this long before the next one is asked too. That doubles with each
+	// other that has yet to answer, or large answers would share the channel until none could finish.
 	rosterPatience = 400 * time.Millisecond
-	maxBootsShown  = 64
+	mostDoublings  = 2
+	// rosterBatch is about how many records are asked for at once. A long mission has thousands, in megabytes.
+	rosterBatch   = 256
+	maxBootsShown = 64
 )
 
 var (
@@ -67,8 +70,9 @@ type handshake struct {
 	trip       time.Duration // from the challenge to the proof
 	proof      *wire.Proof
 	asked      time.Duration // when its roster was asked for, or zero
-	gaveRoster bool
-	ownsKey    bool // it is joining, and has signed with the key that it wants enrolled
+	gaveRoster bool          // since then
+	lacked     int           // how many of its records the server lacked then
+	ownsKey    bool          // it is joining, and has signed with the key that it wants enrolled
 }
 
 // NewGate makes a gate for a server.
@@ -112,7 +116,7 @@ func (g *Gate) TakeProof(c *clients.Session, proof *wire.Proof) error {
 	return nil
 }
 
-// TakeRoster notes that a client has sent its roster, which the server must then merge. It may do so once, when asked.
+// TakeRoster notes that a client has sent its roster, which the server must then merge. It may do so once each time that it is asked.
 func (g *Gate) TakeRoster(c *clients.Session) error {
 	h := g.handshakes.Of(c)
 	if h.asked == 0 || h.gaveRoster {
@@ -135,10 +139,14 @@ func (g *Gate) Waited(c *clients.Session) time.Duration {
 
 // Serve visits the lobby in order of arrival, and keeps those that are not done with.
 func (g *Gate) Serve(done func(*clients.Session) bool) {
-	g.asking = slices.ContainsFunc(g.lobby, func(c *clients.Session) bool {
-		h := g.handshakes.Of(c)
-		return !c.Closed && h.asked != 0 && !h.gaveRoster && g.now()-h.asked < rosterPatience
-	})
+	var lastAsked time.Duration
+	unanswered := 0
+	for _, c := range g.lobby {
+		if h := g.handshakes.Of(c); !c.Closed && h.asked != 0 && !h.gaveRoster {
+			lastAsked, unanswered = max(lastAsked, h.asked), unanswered+1
+		}
+	}
+	g.asking = unanswered > 0 && g.now()-lastAsked < rosterPatience<<min(unanswered-1, mostDoublings)
 	g.lobby.Serve(done)
 }
 
@@ -147,17 +155,27 @@ func (g *Gate) Serve(done func(*clients.Session) bool) {
 func (g *Gate) CheckRoster(c *clients.Session) (*wire.AskRoster, error) {
 	h := g.handshakes.Of(c)
 	known := g.roster.Vector()
+	lacked := h.proof.Roster.Minus(known)
 	switch {
-	case len(h.proof.Roster.Minus(known)) == 0:
+	case len(lacked) == 0:
 		return nil, nil
-	case h.gaveRoster: // the rest did not fit in one message, and comes on its next connection
+	case h.gaveRoster && lacked.Len() >= h.lacked: // its answer was of no use
 		return nil, ErrHangUp
-	case h.asked != 0 || g.asking:
+	case h.asked != 0 && !h.gaveRoster || g.asking:
 		return nil, ErrNotYet
 	}
-	h.asked = max(g.now(), 1)
+	h.asked, h.gaveRoster, h.lacked = max(g.now(), 1), false, lacked.Len()
 	g.asking = true
-	return &wire.AskRoster{Have: known.Intersect(h.proof.Roster).FromStart()}, ErrNotYet
+	unwanted := known.Intersect(h.proof.Roster).Union(afterFirstBatch(lacked))
+	return &wire.AskRoster{Have: unwanted.FromStart()}, ErrNotYet
+}
+
+// afterFirstBatch is the records that are left for later requests. A batch is of whole terms.
+func afterFirstBatch(lacked roster.Vector) roster.Vector {
+	for records := 0; len(lacked) > 0 && records < rosterBatch; lacked = lacked[1:] {
+		records += lacked[0].Len()
+	}
+	return lacked
 }
 
 func (h *handshake) signedBy(key trust.Key) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/admission"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 )
 
@@ -25,9 +26,19 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 		if err := s.members.gate.TakeRoster(c); err != nil {
 			return err
 		}
-		return s.mergeRoster(m.Pieces)
+		return s.takeFirstRoster(c, m.Pieces)
 	}
 	return admission.ErrHangUp
+}
+
+// takeFirstRoster merges what a client in the lobby has sent. While it has more to send, the first term waits.
+func (s *Server) takeFirstRoster(c *session, pieces []roster.Piece) error {
+	before := s.roster.Vector().Len()
+	err := s.mergeRoster(pieces)
+	if known := s.roster.Vector(); known.Len() > before && len(s.members.gate.Proof(c).Roster.Minus(known)) > 0 {
+		s.terms.ListenAfresh()
+	}
+	return err
 }
 
 // admit judges the clients in the lobby.

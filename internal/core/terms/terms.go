@@ -111,6 +111,13 @@ func (t *Terms) Revoked() bool { return t.roster.ServerRevoked(t.cfg.Identity.Ce
 // OpeningSoon reports whether the server is only listening for more phones before it opens its first term.
 func (t *Terms) OpeningSoon() bool { return t.last == 0 && t.roster.Highest() != 0 && !t.Revoked() }
 
+// ListenAfresh starts the wait before the first term again, since the roster so far is only a part.
+func (t *Terms) ListenAfresh() {
+	if t.last == 0 {
+		t.listening = t.now()
+	}
+}
+
 // NoteArrival notes that clients are still connecting.
 func (t *Terms) NoteArrival() { t.lastArrival = t.now() }
 
