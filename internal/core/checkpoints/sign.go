@@ -69,7 +69,7 @@ func (d *Draft) Sign() Signing {
 		return Signing{}
 	}
 	c.Fingerprint = fingerprint
-	signer := directory.Signer{Term: c.Name.Term, Secret: d.identity.Secret, Key: &d.key}
+	signer := directory.Signer{Term: c.Name.Term, Secret: d.identity.Secret, Key: &d.key, Remember: d.view.Remember}
 	tally, err := d.tally.Next(c.Covers, signer, func(span event.Span) (directory.Counts, error) { return d.view.CountsIn(span) })
 	if err != nil {
 		return Signing{}

@@ -86,7 +86,7 @@ func (p *Publisher) make(plan directory.Plan, snapshot bool, charts census.Histo
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, p.stampedBy(span))
 	}
-	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret, Key: &p.key}
+	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret, Key: &p.key, Remember: p.history.Ledger.View().Remember}
 	press := p.press
 	p.making = true
 	return func() Pressed {

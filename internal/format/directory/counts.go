@@ -28,6 +28,10 @@ func nameOf(entity event.Entity) string {
 
 // Counts makes the part that has a span's counts.
 func (s Signer) Counts(span event.Span, counts Counts) Part {
+	return s.sign(OfCounts, span, counts.pack())
+}
+
+func (counts Counts) pack() []byte {
 	byName := make(map[string]int, len(counts))
 	for entity, count := range counts {
 		byName[nameOf(entity)] = count
@@ -45,7 +49,7 @@ func (s Signer) Counts(span event.Span, counts Counts) Part {
 		last = name
 	}
 	packed := packedCounts{Shared: pack.Deflate(plain.Shared), Rests: pack.Deflate(plain.Rests), Counts: pack.Deflate(plain.Counts)}
-	return s.sign(OfCounts, span, pack.Encode(packed))
+	return pack.Encode(packed)
 }
 
 // A column is varints and bytes, read from the front. Once it is found malformed, it gives zeros.
@@ -120,11 +124,14 @@ func (t Tally) Next(covers event.Spans, signer Signer, count func(event.Span) (C
 	for _, span := range countedSpans(covers, signer.Term) {
 		part, ok := made[span]
 		if !ok {
-			counts, err := count(span)
+			var err error
+			part, err = signer.signRemembered(OfCounts, span, func() ([]byte, error) {
+				counts, err := count(span)
+				return counts.pack(), err
+			})
 			if err != nil {
 				return Tally{}, err
 			}
-			part = signer.Counts(span, counts)
 		}
 		next.parts = append(next.parts, part)
 		if span.Term == signer.Term && span.To < span.Last().Page().To {

@@ -15,6 +15,8 @@
 package directory
 
 import (
+	"fmt"
+
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -60,6 +62,23 @@ type Signer struct {
 	Term   event.Term
 	Secret trust.Secret
 	Key    *Key // without one, its parts are left open, as up to 0.5.0
+	// Remember, if it is set, may give what compute gave for the same kind and entries before the server restarted.
+	Remember func(kind string, span event.Span, compute func() ([]byte, error)) ([]byte, error)
+}
+
+// signRemembered makes a part whose data depends only on which entries its span has.
+func (s Signer) signRemembered(kind Kind, span event.Span, compute func() ([]byte, error)) (Part, error) {
+	var data []byte
+	var err error
+	if s.Remember != nil {
+		data, err = s.Remember(fmt.Sprint("part", kind), span, compute)
+	} else {
+		data, err = compute()
+	}
+	if err != nil {
+		return Part{}, err
+	}
+	return s.sign(kind, span, data), nil
 }
 
 func (s Signer) sign(kind Kind, span event.Span, data []byte) Part {

@@ -169,13 +169,18 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 	p.volumes = make(map[event.Span]Part, len(plan.volumes))
 	for _, span := range plan.volumes {
 		p.volumes[span] = made[span]
-		if made[span].Data == nil {
-			p.volumes[span] = signer.Volume(span, chartsIn)
-			clear(tags) // or it would come to have every entity of the history
+		if made[span].Data != nil {
+			continue
 		}
-		if unread != nil {
-			return before, unread
+		volume, err := signer.signRemembered(OfVolume, span, func() ([]byte, error) {
+			data := packVolume(span, chartsIn)
+			return data, unread
+		})
+		if err != nil {
+			return before, err
 		}
+		p.volumes[span] = volume
+		clear(tags) // or it would come to have every entity of the history
 	}
 	if !snapshot || len(plan.volumes) == 0 {
 		return p, nil

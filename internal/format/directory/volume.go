@@ -43,8 +43,8 @@ type volume struct {
 	pages []uint16 // for each tag, a bit for each page that it is in, from the lowest
 }
 
-// Volume makes a volume of a span that starts where its bounds do, given the charts in each of its pages.
-func (s Signer) Volume(span event.Span, chartsIn func(page event.Span) []Tag) Part {
+// packVolume gives the data of the volume of a span.
+func packVolume(span event.Span, chartsIn func(page event.Span) []Tag) []byte {
 	pages := map[Tag]uint16{}
 	for i, page := range (event.Spans{span}).Pages() {
 		for _, tag := range chartsIn(page) {
@@ -59,7 +59,7 @@ func (s Signer) Volume(span event.Span, chartsIn func(page event.Span) []Tag) Pa
 		masks = binary.BigEndian.AppendUint16(masks, pages[tag])
 		last = tag
 	}
-	return s.sign(OfVolume, span, pack.Encode(packedVolume{Steps: steps, Masks: pack.Deflate(masks)}))
+	return pack.Encode(packedVolume{Steps: steps, Masks: pack.Deflate(masks)})
 }
 
 type packedVolume struct {
