@@ -31,7 +31,7 @@ def vitals(n: int) -> bytes:
 
 def reads() -> dict[str, str]:
     yesterday = datetime.datetime.now(datetime.timezone.utc).date() - datetime.timedelta(days=1)
-    return {"board": "board?partial", "report": f"report?partial&day={yesterday}", "blood": "blood?partial"}
+    return {"board": "board?partial", "report": f"report?partial&day={yesterday}", "blood": "blood?partial&in_stock"}
 
 
 class Mission(Site):
