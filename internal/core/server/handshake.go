@@ -33,10 +33,10 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 
 // takeFirstRoster merges what a client in the lobby has sent. While it has more to send, the first term waits.
 func (s *Server) takeFirstRoster(c *session, pieces []roster.Piece) error {
-	before := s.roster.Vector().Len()
+	before, claimed := s.roster.Vector().Len(), s.members.gate.Proof(c).Roster
 	err := s.mergeRoster(pieces)
-	if known := s.roster.Vector(); known.Len() > before && len(s.members.gate.Proof(c).Roster.Minus(known)) > 0 {
-		s.terms.ListenAfresh()
+	if known := s.roster.Vector(); known.Len() > before {
+		s.terms.NoteRosterBatch(len(claimed.Minus(known)) > 0)
 	}
 	return err
 }

@@ -9,8 +9,7 @@ import (
 	"lifeboat/internal/format/wire"
 )
 
-// On a shared channel, a message of a megabyte from each of many phones means that none arrives.
-func TestALongRosterComesInSmallBatchesOnOneConnection(t *testing.T) {
+func siteOf600Terms(t *testing.T) *site {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	s.write(9)
 	for range 600 {
@@ -20,6 +19,12 @@ func TestALongRosterComesInSmallBatchesOnOneConnection(t *testing.T) {
 	}
 	s.connect(s.phones...)
 	s.syncAll()
+	return s
+}
+
+// On a shared channel, a message of a megabyte from each of many phones means that none arrives.
+func TestALongRosterComesInSmallBatchesAndTheFirstTermWaitsForThemAll(t *testing.T) {
+	s := siteOf600Terms(t)
 	var batches []int
 	s.passes = func(m wire.Message) bool {
 		if sent, ok := m.(*wire.Roster); ok && s.server.Term() == 0 {
@@ -32,5 +37,19 @@ func TestALongRosterComesInSmallBatchesOnOneConnection(t *testing.T) {
 	s.run(3 * time.Second)
 	if s.expect(server.Whole, 9); len(batches) != 3 {
 		t.Errorf("600 terms came in batches of %v", batches)
+	}
+
+	sent := 0
+	s.passes = func(m wire.Message) bool {
+		if _, ok := m.(*wire.Roster); ok {
+			sent++
+			return sent == 1
+		}
+		return true
+	}
+	s.replace()
+	s.connect(s.phones...)
+	if s.run(5 * time.Second); s.server.Term() != 0 {
+		t.Error("a term was opened on the first batch, while the rest were slow to come")
 	}
 }

@@ -37,6 +37,8 @@ const (
 	// fairSample is how many reports open the first term while the server is still listening. If most phones know of a
 	// revocation, the chance that none of so many does is under one in 30,000.
 	fairSample = 16
+	// awaitRestFor is how long the first term waits for the next batch of a roster. It lets a handshake fail and begin again.
+	awaitRestFor = 20 * time.Second
 	// A server that keeps hearing of higher terms waits longer each time before it opens another.
 	minBackoff = 250 * time.Millisecond
 	maxBackoff = 16 * time.Second
@@ -70,6 +72,7 @@ type Terms struct {
 
 	sampled     bool          // see Listening
 	listening   time.Duration // since when the server has had a roster
+	restDue     time.Duration // while only part of a roster has come, when to stop waiting for the rest
 	lastArrival time.Duration // when a client last connected, or took a step in its handshake
 	firstOpened time.Duration // this counts the time for which the machine slept
 	openedAt    time.Duration
@@ -111,10 +114,15 @@ func (t *Terms) Revoked() bool { return t.roster.ServerRevoked(t.cfg.Identity.Ce
 // OpeningSoon reports whether the server is only listening for more phones before it opens its first term.
 func (t *Terms) OpeningSoon() bool { return t.last == 0 && t.roster.Highest() != 0 && !t.Revoked() }
 
-// ListenAfresh starts the wait before the first term again, since the roster so far is only a part.
-func (t *Terms) ListenAfresh() {
-	if t.last == 0 {
+// NoteRosterBatch is told of each batch of records from a client that is not yet admitted, and whether it has more.
+// A term that was opened on the first batches would call the roll of staff who left months ago.
+func (t *Terms) NoteRosterBatch(more bool) {
+	if t.last == 0 && t.restDue != 0 {
 		t.listening = t.now()
+	}
+	t.restDue = 0
+	if more {
+		t.restDue = t.now() + awaitRestFor
 	}
 }
 
@@ -131,6 +139,9 @@ func (t *Terms) Due(newSite bool) bool {
 		return newSite
 	}
 	reported, _ := t.reports()
+	if t.last == 0 && reported == 0 && t.now() < t.restDue {
+		return false
+	}
 	return t.last != 0 || reported >= fairSample || t.heardMost()
 }
 
