@@ -27,17 +27,21 @@ func (s *decodedPage) bytes() int {
 	return s.base.inflatedBytes() + s.supplement.inflatedBytes()
 }
 
-// ChartWeight is about how much memory a fold of an entity's whole chart holds on to: the entries that it brings from
-// the disk, and the large bodies that it would keep from being freed.
-func (l *Ledger) ChartWeight(entity event.Entity) int64 {
-	c := chain{view: &View{files: l.files}, entity: entity, decodedPages: l.files.pagesOf(l.sorted, entity)}
-	weight, hash := c.weight(), hashOf(entity)
+// ChartWeigher returns a function, safe on any goroutine, that says about how much memory a fold of an entity's whole chart
+// holds on to: the entries that it brings from the disk, and the large bodies that it would keep from being freed.
+func (l *Ledger) ChartWeigher(entity event.Entity) func() int64 {
+	v := l.viewOf(l.files.pagesOf(l.sorted, entity))
+	return chain{view: v, entity: entity, decodedPages: v.decodedPages}.wholeWeight
+}
+
+func (c chain) wholeWeight() int64 {
+	weight, hash := c.weight(), hashOf(c.entity)
 	for _, s := range c.decodedPages {
 		for i := range s.entries {
 			if i < len(s.stampedOn) && s.stampedOn[i] == hash {
 				weight += event.EntryWeight
 			}
-			if e := &s.entries[i]; len(e.Body) >= largeBody && slices.Contains(e.Entities, entity) {
+			if e := &s.entries[i]; len(e.Body) >= largeBody && slices.Contains(e.Entities, c.entity) {
 				weight += int64(len(e.Body))
 			}
 		}

@@ -29,8 +29,9 @@ func (s *Server) heardEnough() bool {
 // ends with the rebuild: the link that would place them may never come, and a record of care must not stay hidden.
 func (s *Server) holdingBack() bool { return len(s.ledger.Order().Unplaced) > 0 && s.rebuilding() }
 
-// ChartWeight is how much memory a fold of the whole of a chart would need, so that a host can find the room first.
-func (s *Server) ChartWeight(entity event.Entity) int64 { return s.ledger.ChartWeight(entity) }
+// ChartWeigher returns a function that says how much memory a fold of the whole of a chart would need, so that a host can
+// find the room first. It may read the disk, and is safe on any goroutine.
+func (s *Server) ChartWeigher(entity event.Entity) func() int64 { return s.ledger.ChartWeigher(entity) }
 
 // Charts reads every chart as it is now, on any goroutine, for a caller who takes the standing from elsewhere.
 func (s *Server) Charts() event.ChartReader {

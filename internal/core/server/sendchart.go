@@ -39,7 +39,7 @@ func (s *Server) sendChart(c *session, m wire.AskChart, whole bool) {
 	}
 	s.Hurry(m.Entity, whole)
 	answer := s.chartSource(s.standing()).Answer(m)
-	s.air.lanes.Add(c, delivery.Reading, delivery.Message{Large: s.ChartWeight(m.Entity) > largeChart, Build: func() (wire.Message, error) { return answer() }})
+	s.air.lanes.Add(c, delivery.Reading, delivery.Message{Large: s.ChartWeigher(m.Entity)() > largeChart, Build: func() (wire.Message, error) { return answer() }})
 }
 
 // onAskCharts expects a phone to wait for one answer before it asks again.

@@ -28,10 +28,11 @@ func (l lanes) newChartRoom() *chartRoom {
 
 // admit finds room for one more entity's chain before it is read.
 func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridged bool) error {
-	var weight int64
-	if err := a.peek(ctx, func(s *server.Server) { weight = s.ChartWeight(e) }); err != nil {
+	var weigh func() int64
+	if err := a.peek(ctx, func(s *server.Server) { weigh = s.ChartWeigher(e) }); err != nil {
 		return err
 	}
+	weight := weigh()
 	room.total += weight - room.weights[e]
 	room.weights[e] = weight
 	switch {

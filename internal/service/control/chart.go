@@ -57,12 +57,15 @@ func (h handlers) readChart(r *http.Request, claim *bound.Claim) (chart server.C
 	}
 	err = retry(r.Context(), func() error {
 		var read func() (server.Chart, error)
-		var weight int64
+		var weigh func() int64
 		err := h.backend.Do(r.Context(), func(s *server.Server) {
 			read = s.Chart(entity)
-			weight = s.ChartWeight(entity)
+			weigh = s.ChartWeigher(entity)
 		})
-		if err == nil && weight > lightRead {
+		if err != nil {
+			return err
+		}
+		if weight := weigh(); weight > lightRead {
 			err = claim.Raise(r.Context(), weight)
 		}
 		if err == nil {
