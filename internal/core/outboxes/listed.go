@@ -36,6 +36,21 @@ func listingOf(c *clients.Session, m *wire.Report) listing {
 	return listing{ids: m.Backlog, copied: m.Copied}
 }
 
+// unlistLast has the phone send its last listed write itself, because staff are waiting for it. If it came from a holder,
+// its receipt would wait until the whole backlog was safe.
+func (o *outbox) unlistLast() {
+	ids := o.listing.ids
+	if len(ids) == 0 {
+		return
+	}
+	o.unlisted++
+	if last := &ids[len(ids)-1]; last.Len() > 1 {
+		last.To--
+	} else {
+		o.listing.ids = ids[:len(ids)-1]
+	}
+}
+
 func (l *listing) leftToHolders() bool { return len(l.ids) > 0 && l.own == 0 }
 
 // passed drops the writes up to one, which has come.

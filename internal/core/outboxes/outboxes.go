@@ -93,6 +93,7 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 		written := b.now() - time.Duration(age)*time.Millisecond
 		if age >= 0 && written >= b.began {
 			o.await(written)
+			o.unlistLast()
 		}
 	}
 	b.Want(c, late)

@@ -38,7 +38,7 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 	if airtime := s.askHolder(turn); airtime > 0 {
 		return airtime
 	}
-	if s.writes.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
+	if kind != transfer.LiveOutboxes && (s.writes.replicator.NamingBehind() || m.Dozing(s.now.Mono)) {
 		return 0
 	}
 	c := s.writes.outboxes.Next(turn)
