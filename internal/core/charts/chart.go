@@ -69,9 +69,11 @@ type Source struct {
 // Reader returns a function, safe on any goroutine, that reads a chart as it is now. With a thinner it keeps only some
 // of the entries, and the standing is still that of them all.
 func (s Source) Reader(entity event.Entity, thin event.Thinner) func() (Chart, error) {
-	h := s.History
+	return s.judged(entity, s.History.Ledger.Chart(entity, s.History.Stamped(), thin))
+}
+
+func (s Source) judged(entity event.Entity, read func() (ledger.Chart, error)) func() (Chart, error) {
 	j := s.judge(entity, s.spans())
-	read := h.Ledger.Chart(entity, h.Stamped(), thin)
 	return func() (Chart, error) {
 		held, err := read()
 		return j.chartOf(held), err

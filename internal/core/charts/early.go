@@ -14,8 +14,8 @@ import (
 // all that were stamped since some time in Unix seconds. Such a chart has Early set, and has the snapshot's entries
 // among its own. The source must have Care.
 func (s Source) EarlyReader(entity event.Entity, thin event.Thinner, since int64) func() (Chart, error) {
-	read := s.Reader(entity, thin)
 	h := s.History
+	read := s.judged(entity, h.Ledger.DecodedChart(entity, h.Stamped(), thin))
 	j := earlyJudge{
 		entity: entity, since: since, snapshot: s.Guide.Snapshot(), care: s.Care, old: s.stampedBefore(since),
 		known: h.Ledger.Known(), extent: h.Extent, writtenOff: h.Roster.WrittenOff(), apart: h.NamedApart(),

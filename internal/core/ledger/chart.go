@@ -34,6 +34,15 @@ type Chart struct {
 func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin event.Thinner) func() (Chart, error) {
 	v := l.viewOf(l.files.pagesOf(l.sorted, entity))
 	l.hurryDeferred(v.decodedPages)
+	return v.chart(entity, extent, thin)
+}
+
+// DecodedChart is Chart with holes in place of the bodies that are not yet decoded, so that it never waits for those.
+func (l *Ledger) DecodedChart(entity event.Entity, extent event.Spans, thin event.Thinner) func() (Chart, error) {
+	return l.viewOf(l.files.pagesOf(l.sorted, entity)).AsDecoded().chart(entity, extent, thin)
+}
+
+func (v *View) chart(entity event.Entity, extent event.Spans, thin event.Thinner) func() (Chart, error) {
 	return func() (Chart, error) {
 		r := chartReader{chain: chain{view: v, entity: entity, decodedPages: v.decodedPages}, unnamed: extent.Minus(v.known)}
 		hasher := v.files.hashed.resume(r.chain)

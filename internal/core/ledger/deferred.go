@@ -16,7 +16,7 @@ import (
 //  1. A page is postponed once its index and essentials are decoded and the rest is stored under the same seal. Only
 //     spare cores work on it, and readers do not see the rest yet.
 //  2. When the rebuild has nothing else to wait for, the postponed pages are called held. The first reader of each
-//     decodes it, unless a job has got there first.
+//     decodes it, unless a job has got there first. A chart in use is still read without them.
 //
 // A server says that it is rebuilding until the last is decoded, so a site is never called whole on the strength of step 2.
 
@@ -166,6 +166,14 @@ func (l *Ledger) hurryDeferred(pages []*decodedPage) {
 			l.Hurry(s.page, run.Whole)
 		}
 	}
+}
+
+// AsDecoded takes out of a new view the bodies that are held and not yet decoded, and returns it.
+func (v *View) AsDecoded() *View {
+	for i, s := range v.decodedPages {
+		v.decodedPages[i] = s.asDecoded()
+	}
+	return v
 }
 
 // asDecoded is a page without the bodies that are held and not yet decoded.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/model/event"
 )
 
@@ -34,16 +35,21 @@ func (s *Server) holdingBack() bool { return len(s.ledger.Order().Unplaced) > 0 
 func (s *Server) ChartWeigher(entity event.Entity) func() int64 { return s.ledger.ChartWeigher(entity) }
 
 // Charts reads every chart as it is now, on any goroutine, for a caller who takes the standing from elsewhere.
-func (s *Server) Charts() event.ChartReader {
+func (s *Server) Charts() event.ChartReader { return s.chartsOf(s.ledger.View()) }
+
+func (s *Server) chartsOf(view *ledger.View) event.ChartReader {
 	if s.holdingBack() {
-		return s.ledger.View().PlacedCharts()
+		return view.PlacedCharts()
 	}
-	return s.ledger.View().Charts()
+	return view.Charts()
 }
+
+// Deferring reports whether some old bodies are here and not yet decoded. EarlyChart leaves those out, and Chart waits for them.
+func (s *Server) Deferring() bool { return s.ledger.Deferring() }
 
 // Glance gives each chart as EarlyChart does, with no standing.
 func (s *Server) Glance() Glance {
-	read := s.Charts()
+	read := s.chartsOf(s.ledger.View().AsDecoded())
 	snapshot := s.guide().Snapshot()
 	lend := len(snapshot.Covers) > 0 && s.standing().Unsettled()
 	return charts.NewGlance(s.history, read, snapshot, lend)

@@ -34,9 +34,10 @@ type chart struct {
 	Unit        *blood.Unit     `json:"unit,omitempty"`
 	Records     int             `json:"records"`
 
-	complete bool // the reader will not take it early
-	timeline []*record.Record
-	stream   *clinic.Lines // set if the timeline has only what the state rests on
+	undecoded bool // it may have been read without old bodies that the server has
+	complete  bool // the reader will not take it early
+	timeline  []*record.Record
+	stream    *clinic.Lines // set if the timeline has only what the state rests on
 	// again shows a thinner one of the chains that were abridged, just as it was then.
 	again map[event.Entity]func(event.Thinner) error
 	names *server.Snapshot
@@ -67,7 +68,7 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 		if err := a.awaitOutboxes(r); err != nil {
 			return server.Standing{}, false, err
 		}
-		err := afresh(func() error { return a.foldChart(r.Context(), &c) })
+		err := afresh(func() error { return a.foldSoonest(r.Context(), &c) })
 		return c.Standing, c.Early != nil, err
 	})
 	if err == nil {
@@ -80,6 +81,18 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
 	}
 	return c.send(w)
+}
+
+// foldSoonest gives a chart in use without waiting for its old bodies to be decoded. Any other chart is of no use
+// without those, so it waits.
+func (a *api) foldSoonest(ctx context.Context, c *chart) error {
+	c.undecoded = false
+	if err := a.foldChart(ctx, c); err != nil || !c.undecoded || c.Early != nil || !c.Standing.Unsettled() {
+		return err
+	}
+	c.complete = true
+	defer func() { c.complete = false }()
+	return a.foldChart(ctx, c)
 }
 
 // foldChart reads a chart under all its spellings, and judges it.
@@ -262,6 +275,7 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 	err := a.peek(ctx, func(s *server.Server) {
 		if record.Folded(c.Entity) && !c.complete {
 			load = s.EarlyChart(e, through)
+			c.undecoded = c.undecoded || s.Deferring()
 		} else {
 			load = s.ThinChart(e, through)
 		}
