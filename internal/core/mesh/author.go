@@ -34,6 +34,7 @@ const (
 // author is the phone's part in getting its own writes copied.
 type author struct {
 	tally      tally
+	count      count
 	parcels    []*parcel // the oldest first
 	lastParcel uint32
 	// tip is the end of the newest chain. The next write goes on from it, so that holders can join the two.

@@ -59,8 +59,23 @@ func (m *Mesh) copiedAmong(held copies) stretch.Ranges {
 	return m.spreadOver(held, event.SafeCopies, copiedWards)
 }
 
+// A count is the last result of wellCopied, and what it went by. Every message from a peer asks for one, and few change it.
+type count struct {
+	held    copies
+	records int // in the roster, which has the wards
+	well    stretch.Ranges
+}
+
 // wellCopied is the writes that need no more holders.
 func (m *Mesh) wellCopied(held copies) stretch.Ranges {
+	last := &m.author.count
+	if records := m.cfg.Roster.Length(); records != last.records || !maps.EqualFunc(held, last.held, slices.Equal) {
+		*last = count{held: maps.Clone(held), records: records, well: m.countWellCopied(held)}
+	}
+	return last.well
+}
+
+func (m *Mesh) countWellCopied(held copies) stretch.Ranges {
 	well := m.spreadOver(held, wantedCopies, wantedWards)
 	if len(m.author.tally.holdings) > crewSize {
 		well = well.Minus(m.strays(well, held))
