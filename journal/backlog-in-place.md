@@ -63,8 +63,15 @@ We did not build positions that a holder keeps on condition that the earlier one
 | Asking for a stretch up to its end, and leaving out a start that the server has | 41 bytes a write after two days | 26.7 after one |
 | Slow authors' writes from holders | 15.2 s of airtime up after two days; 3.0 in `ridgeback-wifi` | 2.3; 1.4 |
 | Outlines in place of copies, in `ridgeback-wifi` | 6.4 MB down | 1.1 with no index, and 1.9 with it |
+| An author sends the writes that it made since the server started. Those had been copied too, and their receipts waited for the holders. | Stamped in 6.2 s at p99 | 4.0 s. This run also let holders compress while keepers named. |
+
+On a quieter machine, before that last change and with the rest of this release, one seed of `ridgeback-wifi` settled in 22.6 s with 33.3 MB. With no native phones it took 25.7 s and 36.8 MB.
+A backlog write cost the server about 19 µs: 14 to open it, off the loop, and 5 to stamp and store it. Its page is made after the rebuild.
 
 ## Not done
 
+- **`two-days-dark` has not been timed with the chosen design.** The first design put 71 MB on the air, and took 115 s with the drill's phones starved of CPU.
+  Later runs did not get through the outage in the time that we had. Half of their CPU went on authors counting their copies, which they now do only when those change.
+- **Holders' CPU is on the critical path.** Five phones compress all of a twenty-minute backlog. No real phone has been timed at that.
 - **The charts in use first.** A signature covers a whole chain, so a holder cannot prove a selection. And only the whole index shows that a chart lacks nothing.
 - **Stable crews.** In skipped time, an author's consecutive writes often end on different holders. We did not find out whether real time does the same.
