@@ -66,7 +66,7 @@ We did not build positions that a holder keeps on condition that the earlier one
 | An author sends the writes that it made since the server started. Those had been copied too, and their receipts waited for the holders. | Stamped in 6.2 s at p99 | 4.0 s. This run also let holders compress while keepers named. |
 
 On a quieter machine, before that last change and with the rest of this release, one seed of `ridgeback-wifi` settled in 22.6 s with 33.3 MB. With no native phones it took 25.7 s and 36.8 MB.
-A backlog write cost the server about 19 µs: 14 to open it, off the loop, and 5 to stamp and store it. Its page is made after the rebuild.
+A backlog write cost the server 14 µs to open, off the loop, and 5 to stamp and store. Its index, its outline and its file were not timed apart. Its page is made after the rebuild.
 
 ## Not done
 

@@ -30,11 +30,12 @@ var peerMutants = []struct {
 	{"a holder is released before the write is safe", "copies-stay-until-they-are-safe", check.ErrLost.Error(), []edit{
 		{"core/holders/release.go", "positions.Minus(unsafe(positions))", "positions"},
 	}},
-	{"a leaver erases what it carries", "copies-keep-a-leaver", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
+	{"a leaver erases what it carries", "copies-keep-a-leaver-that-cannot-read-them", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
 	{"a revoked author's carried writes are believed", "copies-of-a-revoked-author", "listed is 3", []edit{{"core/server/carried.go", "doubted := author.Revoked &&", "doubted := false &&"}}},
 	{"a revocation has no cut-off", "copies-of-a-revoked-author", "listed is 0", []edit{{"core/server/carried.go", "!author.Written.Has(e.ID)", "true"}}},
 	{"a carried write is stamped below what it had seen", "copies-follow-what-their-author-saw", check.ErrReordered.Error(), []edit{
 		{"core/server/carried.go", "s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential)", "false"},
+		{"core/mesh/view.go", "m.shareRoster(l)", ""}, // the live view would tell the holders of that term too
 	}},
 	{"lost copies are not made again", "copies-are-made-again", "carried is", []edit{{"core/mesh/copies.go", " && !h.lost", ""}}},
 	{"an outline goes without the index of earlier entries", "copies-of-two-crews-outlive-a-second-server", check.ErrHidden.Error(), []edit{
