@@ -70,3 +70,4 @@ A locked server cannot read its ledger during that wait, so a phone now makes it
 - A phone that probes a silent link ignored `AskKey`, and so was slow to notice a restart.
 - A revoked hub kept what it had carried in its files until the next purge, up to twelve hours later. The test of thefts found that.
 - The 42 bytes had to be added to the allowance for a share, or a phone shed too little when its budget was cut.
+- An independent tester (a model) upgraded one shift, and restarted the server on the next. No phone there had the secret, so the restart needed the kit. The key now stays on the disk while an upgrade is under way. Always waiting for every phone would be simpler, but one lost phone would then leave every replacement readable.

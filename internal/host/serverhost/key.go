@@ -16,7 +16,8 @@ import (
 
 // KeyOnDiskAdvice is shown for as long as a server can be read by whoever takes it.
 const KeyOnDiskAdvice = "The key to this server's disk is still on that disk, so a thief could read it. " +
-	"The key leaves the disk once three phones have connected, since any of them can then give it back."
+	"The key leaves the disk once three phones have connected, since any of them can then give it back. " +
+	"After an upgrade it waits for every phone, or for a day in which no further phone is upgraded."
 
 // mindKey keeps the key off the disk for as long as phones can give it back, until ctx ends.
 func (h *Host) mindKey(ctx context.Context) {
