@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/harness/drill/gauge"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/stage"
 	"lifeboat/internal/model/event"
@@ -61,6 +63,12 @@ func (v *rebuildWatch) gathering(server *stage.Server) bool {
 	return server.Gauge.Owed() && time.Since(v.fetchedAt) < hopPatience
 }
 
+// proving reports whether a server has all that its checkpoint covers, and is still decoding it. Reads of charts may be
+// waiting for that, and a skip would be added to their times.
+func proving(last gauge.Reading) bool {
+	return last.Verdict == checkpoint.Checking && last.State == string(server.Rebuilding)
+}
+
 func newPace() pace { return pace{rebuilds: map[*stage.Server]*rebuildWatch{}} }
 
 // pressed reports whether some rebuild can get further with the phones that are awake, so that time must be real.
@@ -79,7 +87,7 @@ func (d *director) pressed() (pressed bool) {
 				d.rebuilds[server] = &rebuildWatch{}
 			}
 			v := d.rebuilds[server]
-			pressed = d.fetching(server, v) || d.securing(server, v) || v.gathering(server) || pressed
+			pressed = d.fetching(server, v) || d.securing(server, v) || v.gathering(server) || proving(server.Last()) || pressed
 		}
 	}
 	return pressed
