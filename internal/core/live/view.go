@@ -73,7 +73,7 @@ type Route struct {
 type Situation struct {
 	Serverless bool
 	Rush       bool                     // the phones have just lost their server, and their handshakes and first copies need the air
-	Congested  bool                     // the copies that this hub passes on are being held up
+	Congested  bool                     // this hub's copies are being held up, or phones are dialling a server that has come
 	Standby    bool                     // so many phones have dialled this one that it should be ready to take over from their hub
 	IsMember   func(event.PhoneID) bool // whether a phone has dialled this one
 	Routes     []Route                  // to hubs, the best first
