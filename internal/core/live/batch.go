@@ -160,9 +160,10 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 		news.Yours = new(v.wordOn(p.Phone))
 	}
 	if batch.Current = v.current(p); batch.Current && f.owesHeard {
+		news.Unposted = v.Unposted()
 		news.Heard, news.Echo, f.owesHeard = v.heardFor(p), (v.clock + p.offset).Milliseconds(), false
 	}
-	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard) > 0 || news.Yours != nil || news.Unknown {
+	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
 		batch.News = p.out.news.Compress(pack.Encode(news))
 	}
 	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now

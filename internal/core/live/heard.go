@@ -35,6 +35,18 @@ func (v *View) Heard(phone event.PhoneID) (_ Heard, ok bool) {
 	return Heard{Ago: v.clock - h.at, Unposted: h.unposted}, ok
 }
 
+// Unposted is the last position that any heard phone has saved, and does not post. An app whose charts do not reach it was
+// behind when the server went, and may lack a record on any chart.
+func (v *View) Unposted() event.Position {
+	last := v.unposted
+	for phone, h := range v.heard {
+		if last.Before(h.unposted) && h.unposted != never && (phone != v.cfg.Self || v.hub) {
+			last = h.unposted
+		}
+	}
+	return last
+}
+
 // heardFor is the word on the phones that a peer wants to know about. Only a hub speaks for others.
 func (v *View) heardFor(p *peer) (list []wire.Heard) {
 	phones, detailed := p.feed.phones, true
@@ -68,6 +80,9 @@ func (v *View) wordOn(phone event.PhoneID) wire.Heard {
 // takeHeard believes a peer about itself, and about others if it has answered this phone's subscription.
 func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 	sent := min(time.Duration(news.Echo)*time.Millisecond, v.clock)
+	if p == v.uplink && v.unposted.Before(news.Unposted) {
+		v.unposted = news.Unposted
+	}
 	for _, word := range news.Heard {
 		believed := p.watch != nil && p.watch.answered() || p.feed.started && v.hub && word.Phone == p.Phone
 		if _, trusted := v.cfg.KeyOf(word.Phone); !believed || !trusted || word.Phone == v.cfg.Self {

@@ -107,12 +107,13 @@ type View struct {
 	moveAt     time.Duration // it subscribes at another hub no sooner than this
 	hurryUntil time.Duration // unless staff are waiting for an answer, which they are until this
 
-	pool    pool
-	heard   map[event.PhoneID]hearing
-	fetched map[post.Topic]bool // the topics that a member has been asked for since the last trim
-	author  author
-	screens screens
-	paid    time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
+	pool     pool
+	heard    map[event.PhoneID]hearing
+	fetched  map[post.Topic]bool // the topics that a member has been asked for since the last trim
+	unposted event.Position      // the last that any hub has named; see Unposted
+	author   author
+	screens  screens
+	paid     time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
 }
 
 // A peer is the phone at the other end of a link.
@@ -138,6 +139,7 @@ func New(cfg Config) *View {
 // Clear forgets every post and subscription.
 func (v *View) Clear() {
 	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}
+	v.unposted = event.Position{}
 	v.author, v.hub, v.uplink, v.keepUntil = author{}, false, nil, 0
 	for _, p := range v.peers {
 		p.feed, p.watch = feed{}, nil

@@ -84,6 +84,8 @@ type PostsNews struct {
 	// it, so a delay on the way cannot make a phone seem to have been heard later than it was.
 	Echo  int64
 	Heard []Heard
+	// Unposted is the last of that position among all the phones that the sender has heard, of any ward.
+	Unposted event.Position
 }
 
 // Heard says that the sender has had all that a phone had posted by some moment.

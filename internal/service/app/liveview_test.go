@@ -143,6 +143,25 @@ func TestAnAppThatWasClosedDoesNotVouchForWhatOnlyTheServerHad(t *testing.T) {
 	})
 }
 
+func TestAnAppThatWasClosedSaysThatItLacksAnotherWardsSavedDose(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		chen := w.enrol("chen", "theatre")
+		w.work(time.Minute)
+		w.bea.Close()
+		chen.write("P-1", "drug_dose", morphineDose)
+		useAll(time.Minute, w.amal, chen)
+		w.stop()
+		w.reopen(&w.bea)
+		useAll(20*time.Second, w.amal, w.bea, chen)
+		chart := w.bea.wantDue(drugs.DueUnknown)
+		for _, said := range []string{chart.Lacks, ask[Status](w.bea, "status", "null").Lacks, w.bea.warningsOf(morphineDose)} {
+			if !strings.Contains(said, "lacks records that were saved between") {
+				t.Errorf("the app says only: %s", said)
+			}
+		}
+	})
+}
+
 func TestAnAppThatOpensLateCatchesUpWithoutTheAuthor(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		w.bea.Close()
@@ -286,5 +305,19 @@ func TestAnAppThatHasJustWokenVouchesForNobody(t *testing.T) {
 		if w.bea.inTouch() {
 			w.t.Error("it takes word from an hour ago for new")
 		}
+	})
+}
+
+func TestAWardThatAPatientHasPassedThroughMustBeHeardToo(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		chen := w.enrol("chen", "theatre")
+		w.work(time.Minute)
+		chen.Close()
+		w.loseServer()
+		w.bea.wantDue(drugs.DueYes)
+		w.amal.write("P-1", "move", `"body":{"ward":"theatre"}`)
+		w.amal.write("P-1", "move", `"body":{"ward":"A"}`)
+		w.work(5 * time.Second)
+		w.bea.wantDue(drugs.DueUnknown, "chen")
 	})
 }

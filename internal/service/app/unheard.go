@@ -65,16 +65,31 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 			}
 		}
 	})
+	b.partial = cmp.Or(a.missedSaved(engine), b.partial)
 	b.unheard = a.unheardIn(a.wardsOf(chains), engine)
 	return b
 }
 
-// wardsOf gives the ward that a patient is in, and the one that the last server knew them to be in.
+// missedSaved says so if the server saved records after this app's last sync, which no hub can give it.
+func (a *App) missedSaved(engine phone.Status) string {
+	var last event.Position
+	a.view(func(v *live.View) { last = v.Unposted() })
+	switch asOf := a.asOf(engine); {
+	case a.files().Reaches(last):
+		return ""
+	case asOf == 0:
+		return notAllPosts
+	default:
+		return "This phone lacks records that were saved between " + record.Site(a.site()).Clock(asOf) + " and the loss of the server."
+	}
+}
+
+// wardsOf gives the ward that the last server knew a patient to be in, and every one that they have been in since.
 func (a *App) wardsOf(chains []event.Entity) (wards []string) {
 	list, _ := a.files().List()
 	for _, chain := range chains {
 		line, _ := list.Find(chain)
-		wards = append(wards, line.Wards...)
+		wards = slices.Concat(wards, line.Wards, a.files().UnstampedWards(chain))
 		if ward := a.files().Card(chain).Ward; ward != "" {
 			wards = append(wards, ward)
 		}
@@ -172,5 +187,5 @@ func (a *App) liveBoardLacks(engine phone.Status) string {
 			}
 		}
 	})
-	return words.Joined(" ", sentence, a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
+	return words.Joined(" ", cmp.Or(a.missedSaved(engine), sentence), a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
 }

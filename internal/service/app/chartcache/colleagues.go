@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
@@ -109,4 +110,18 @@ func (c *Cache) Left() (patients []event.Entity) {
 		}
 	}
 	return patients
+}
+
+// UnstampedWards gives the wards that a chart's unstamped registrations and moves name.
+func (c *Cache) UnstampedWards(entity event.Entity) (wards []string) {
+	stamps := c.stamps(entity)
+	for i := len(stamps) - 1; i >= 0 && stamps[i].Position.Seq == 0; i-- {
+		if kind := record.KindOf(stamps[i].Kind); kind != record.KindRegister && kind != record.KindMove {
+			continue
+		}
+		if ward := stays.PlaceOf(record.NewRecord(&stamps[i])).Ward; ward != "" {
+			wards = append(wards, ward)
+		}
+	}
+	return wards
 }
