@@ -62,3 +62,14 @@ Seeds 8301 to 8303, each on 8 cores of a quiet machine, with 0.6.0 run just befo
 
 In the second run, handshakes and copying filled the air until 2.6 s, and the backlog, the tail and the snapshot until 5.9. The last hours' pages were in at 7.5, and the first chart was read at 8.2.
 Reading the sample then took 2.2 s. Chart reads cost 3.8 to 4.8 s of CPU in a rebuild, against 1.9 s in the run behind the timeline. The profile is flat, and we have not found why.
+
+The small sites settle sooner, but their writes wait longer for a stamp. One run each, seed 8301, 0.6.0 and then the same commit:
+
+| Site | Settled, s | Charts in use, s | To stamped, p99, s | Routine share of the air |
+| --- | --- | --- | --- | --- |
+| `one-access-point` | 3.5, 2.8 | 2.4, 2.1 | 0.9, 1.3 | 0.03, 0.04 |
+| `six-access-points` | 5.0, 4.5 | 4.5, 4.8 | 1.2, 3.7 | 0.05, 0.21 |
+| `far-annex` | 3.8, 3.1 | 3.0, 3.2 | 2.1, 2.8 | 0.03, 0.02 |
+| `mostly-slow` | 7.3, 7.1 | 5.8, 5.1 | 1.8, 4.2 | 0.10, 0.26 |
+
+Once authors sent the writes that staff were waiting on themselves, the second and fourth both had a p99 of 2.6 s, on a loaded machine. The routine share is from ten seconds, and varies threefold between runs.
