@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -320,4 +321,19 @@ func TestAWardThatAPatientHasPassedThroughMustBeHeardToo(t *testing.T) {
 		w.work(5 * time.Second)
 		w.bea.wantDue(drugs.DueUnknown, "chen")
 	})
+}
+
+func TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard(t *testing.T) {
+	var state string
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.hub.Close()
+		w.loseServer()
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.amal.Close()
+		w.bea.wantDue(drugs.DueUnknown)
+		w.start()
+		w.bea.use(10*time.Minute, onScreen)
+		state = w.bea.chartOf("P-1").Orders[0].DueState
+	})
+	knownbug.Expect(t, "N580", state == drugs.DueUnknown, "due is %q, though the phone that gave the dose is unheard", state)
 }
