@@ -179,7 +179,7 @@ func (s *Server) sendParts(c *session, parts []directory.Part) {
 }
 
 func (s *Server) publish() {
-	if s.directory.publisher.Due() && !s.working() {
+	if s.directory.publisher.Due() && !s.routineMustWait() {
 		start(s, s.directory.publisher.Publish(s.historyNow, s.sendParts))
 	}
 }

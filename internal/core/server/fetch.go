@@ -32,6 +32,9 @@ func (s *Server) working() bool {
 	return s.terms.Open() == 0 || s.terms.Listening() || s.rebuild.fetcher.Busy() || s.writes.outboxes.Coming() || s.writes.holders.Coming()
 }
 
+// routineMustWait reports whether syncs and a new directory would take the cores from a rebuild, or from its first readers.
+func (s *Server) routineMustWait() bool { return s.working() || s.ledger.Deferring() }
+
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.
 func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duration {

@@ -163,7 +163,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.writes.receipts.TellSafe(s.air.hush.On())
 		s.compactPages()
 		s.sendLists()
-		s.upkeep.syncer.Serve(s.working)
+		s.upkeep.syncer.Serve(s.routineMustWait)
 		s.publish()
 	}
 	s.tendCheckpoints()
