@@ -6,7 +6,7 @@ Usage: go run ./internal/harness/drill/grow/site -dir SITE -events 67000000 -url
 
 It works on the site in place, which takes 140 bytes an event. The first start has every core, and is not timed: it makes the
 server's caches, and enrols one phone. Each timed start follows a kill -9. The phone then starts with a write waiting, the
-reads are made one after another, and the phone makes an hour's writes. The peak memory is of all that.
+reads are made one after another, and the phone makes a few more writes. The peak memory is of all that.
 """
 
 import argparse
@@ -21,7 +21,8 @@ from pathlib import Path
 
 from reads import Site, peak_mib
 
-WRITES_AN_HOUR = 400_000 // 24
+# A lone phone's writes never leave its outbox. With many more, its own start would be most of the time to the first stamp.
+WRITES = 200
 CARD_BYTES_A_SECOND = 30e6
 
 
@@ -91,7 +92,7 @@ class Mission(Site):
             self.run("phone", "join", "--data", "phone", self.run("invite", "--data", "server", "--name", "bench"))
         self.token = self.run("token", "--data", "server", "--name", f"bench-{time.time():.0f}")
         self.start_phone()
-        self.write(WRITES_AN_HOUR)
+        self.write(WRITES)
         for path in paths:
             self.read(path)
         time.sleep(15)
@@ -126,7 +127,7 @@ class Mission(Site):
         for path in paths:
             self.read(path)
             row.append(lap())
-        self.write(WRITES_AN_HOUR)
+        self.write(WRITES)
         time.sleep(10)
         row.append(str(peak_mib(self.server)))
         self.kill()

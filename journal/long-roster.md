@@ -25,3 +25,18 @@ that was asked for, so it always fits. An enrolment that would do so opens a new
 
 The same reading found the CBOR decoder's limit of 131,072 items applied to our own files, which the encoder writes with no limit.
 A page of 8,192 writes that named 17 entities each had a shelf file that always read as damaged. The limit now holds only for peers.
+
+## A roster of a thousand retirements
+
+The first drill of a grown mission had 168 terms and 1,000 retirements, and its roster was over 1 MiB. The blank server had fetched nothing after 100 s. Sending the first terms that fit had only
+been tested on a wire. The server asks one more phone every 400 ms, so on the radio it soon had many phones each sending a megabyte, and we infer that none finished within the handshake's 8 s.
+
+The server now asks for about 256 records at a time, in whole terms, and asks again on the same connection while the answers add something. `AskRoster` names the later terms as if it had them, so no message changed.
+The wait before it asks another phone doubles, twice at most, with each phone that has yet to answer.
+
+Our first version only restarted the 1.5 s for which a server listens, at each batch. In the next drill a batch took longer than that. The server opened its term on part of the roster, and for about a second
+said `caught-up` with no events, since everyone whom it knew of had retired. The drill's judge did not notice; we saw it in the log. The first term now waits up to 20 s for the rest, or until a phone is admitted.
+`TestALongRosterComesInSmallBatchesAndTheFirstTermWaitsForThemAll` has both. If every phone goes away for longer than that in mid-roster, the server is like one that started on an old disk.
+
+The size itself is not fixed. Each retirement lists every earlier term as trusted, so the roster grows as retirements times terms. Listing only the terms since the phone's enrolment would make that linear.
+We left it, because an enrolment that is recorded again after a server's revocation comes later than the phone's first stamps, and those would then go to review.
