@@ -42,6 +42,10 @@ Pebble also has goroutines and files of its own, so the pure core could not use 
 | Stored counts and volumes | The first checkpoint and directory do not read every table of contents. Not timed alone. |
 | The stored list | The first list judges the charts in use, and those written on since it was saved. Not timed at this size. |
 
+The first stamp at 67 million events now comes after 0.64 to 0.89 s, and the target was 0.5. Opening takes about 0.35 CPU-s, in one thread: a third for the digests and a quarter for the roster.
+The rest includes the start of the benchmark's phone, which we did not time apart, and which may be why 17 million was no quicker. Our first benchmark had that phone make 16,000 writes in each round.
+None could become safe, and its own start grew to 6 s.
+
 ## What the drill found
 
 `long-mission`, cut to 17 million events and 16 MB a phone so that its shares are as thin, with all 168 terms and 1,200 enrolments:
