@@ -205,6 +205,9 @@ var troubles = []trouble{
 		s.awaitWhole()
 	}},
 	{"holes that are filled", func(s *troubledSite) {
+		// A sync may have copied every earlier write. This one is on one phone, and another knows of a later position.
+		s.write(0, line("X-1", "vitals", `{"pulse":80}`))
+		s.write(1, line("X-1", "vitals", `{"pulse":90}`))
 		s.stop()
 		s.phones[0].SetAwake(false)
 		s.replace() // whose history is less than the one that the summaries were made from
