@@ -90,12 +90,13 @@ func (m *Mesh) countWellCopied(held copies) stretch.Ranges {
 	return well.Union(stretch.InAtLeast(plentyOfHolders, ever).Intersect(m.copiedAmong(held)))
 }
 
-// strays is those of some writes that the phone's main holders lack, if they are few.
+// strays is those of some writes that the phone's main holders lack, if they are few and none is new. If those lack a
+// new one, the crew is changing, perhaps because the channel is full, and more copies would only fill it further.
 func (m *Mesh) strays(writes stretch.Ranges, held copies) (strays stretch.Ranges) {
 	for _, holder := range m.author.tally.holders()[:wantedCopies-1] {
 		strays = strays.Union(writes.Minus(held[holder]))
 	}
-	if n := strays.Len(); n > mostStrays || 3*n > writes.Len() {
+	if n := strays.Len(); n > mostStrays || 3*n > writes.Len() || len(strays.Intersect(m.newest(writes))) > 0 {
 		return nil
 	}
 	return strays
