@@ -181,5 +181,8 @@ func (s *Server) Drain(now clock.Now) Output {
 // Term is the term that the server is stamping in, or zero.
 func (s *Server) Term() event.Term { return s.terms.Open() }
 
+// BeforeFirstTerm reports whether the server has opened no term since it started.
+func (s *Server) BeforeFirstTerm() bool { return s.terms.Last() == 0 }
+
 // Roster is the server's copy of the roster.
 func (s *Server) Roster() *roster.Roster { return s.roster }

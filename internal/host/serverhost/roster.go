@@ -35,6 +35,14 @@ func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)
 	return err
 }
 
+// GatheringRoster reports whether the server has yet to open its first term, so that more of the roster may be on its way.
+func (h *Host) GatheringRoster() (gathering bool) {
+	if current, _ := h.currentRole(); current.core != nil {
+		_ = current.core.peek(func(s *server.Server) { gathering = s.BeforeFirstTerm() }) // one that has stopped gathers nothing
+	}
+	return gathering
+}
+
 // ReadRoster reads the roster of a server's folder, as it is now.
 func ReadRoster(dir string, keys folder.KeySource) (*roster.Roster, error) {
 	f, err := folder.ReadServer(dir, keys)

@@ -27,6 +27,8 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 	var who token.Token
 	var refusal error
 	file, errFile := a.tokens.Check(secret)
+	notMadeHere := errors.Is(errFile, token.ErrUnknown)
+	mayYetCome := notMadeHere && a.host.GatheringRoster()
 	err := a.withRoster(ctx, func(r *roster.Roster, now time.Time) {
 		shared, known := r.Token(hash)
 		switch {
@@ -34,7 +36,7 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 			refusal = token.ErrUnknown
 		case known:
 			who = token.Token{Name: shared.Name, Role: token.Role(shared.Role)}
-		case errors.Is(errFile, token.ErrUnknown) && r.Highest() == 0:
+		case mayYetCome, notMadeHere && r.Highest() == 0:
 			refusal = reply.With(http.StatusServiceUnavailable, errNoRoster)
 		case errFile != nil:
 			refusal = errFile
