@@ -160,7 +160,8 @@ func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
 	r.converting, r.withheld = nil, nil
 	var idle clients.Queue
 	r.conversions = slices.DeleteFunc(r.conversions, func(v *conversion) bool {
-		v.untried = slices.DeleteFunc(v.untried, func(c *clients.Session) bool { return p.PhonesFull || !r.mayConvert(c, v) })
+		hopeless := p.PhonesFull || r.behindStoppedNaming(v)
+		v.untried = slices.DeleteFunc(v.untried, func(c *clients.Session) bool { return hopeless || !r.mayConvert(c, v) })
 		if !r.review(v) {
 			return true
 		}
@@ -246,6 +247,11 @@ func (r *Replicator) conversionsFor(c *clients.Session) (batch []*conversion) {
 		}
 	}
 	return batch
+}
+
+// behindStoppedNaming reports whether a conversion waits for entries that may never be named, as with too few keepers.
+func (r *Replicator) behindStoppedNaming(v *conversion) bool {
+	return r.now()-max(v.since, r.naming.oldestSince) > namingPatience+withholdFor && !r.fewUnnamedUpTo(v)
 }
 
 func (r *Replicator) fewUnnamedUpTo(v *conversion) bool {
