@@ -40,3 +40,36 @@ The parts of one page of 16,384 events from the drill's generator, in kB:
 A list of the site's words would save 1.4%. The tenth that a primer promises is real: the third and fourth pages of one block take 308 kB each. But that is word order, and the coder learns it by sorting
 all the text together. So each page would have to be decoded along with two pages of primer, in a rebuild that already keeps a core busy. The primer would also be real notes, which every phone must keep readable for as long as any page needs it.
 That breaks the promise that a lost phone tells little, for about 1.2 s.
+
+## After the speed work: what chart reads cost the server
+
+At commit b4741ba8 the charts in use still took 11 s, and the server's peak memory had risen from 255 to 389 MiB. Two runs of seed 8101 were profiled, on a loaded machine with the disks in memory.
+Five new mechanisms were suspected, and none is the cause. Of the first run's 18.3 CPU-seconds:
+
+| Work | CPU, s |
+| --- | --- |
+| Decoding and filing pages | 9.2 |
+| Chart reads | 2.5 |
+| Opening the backlog that holders carried | 0.75 |
+| Suspect: folding stored summaries, which waits while a rebuild takes in history | 0 |
+| Suspect: reading encrypted files, whose handles and keys are kept | 0.07 |
+| Suspect: reading tables of contents | 0.02 |
+| Suspect: late decoding of held pages | 0.13 |
+| Suspect: weighing charts | 0.07 |
+
+The live heap peaks at about 215 MiB while the sample is read. Four long charts hold 73 MB, page decoding 52, the snapshot 28, and the backlog's stamped entries 24. The collector's slack multiplies that by 1.7.
+There is a second peak of about the same height at the end, when every worker decodes postponed pages. Both must fall before the process's peak does.
+
+Three wastes were removed. The figures after are from one run, and those of memory are sampled.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A fold finds a patient's blood units through the postings. It used to sort every entry in memory by chart. | 0.57 and 0.77 CPU-s | 0.08 |
+| The list of a chart's lent entries no longer keeps a copy of the whole chart. | 10.7 MB | 1.1 or less |
+| The snapshot's charts are allocated at their length. | 28 MB | 18 |
+
+**The drill's own figures did not improve.** The charts in use took 11.2 and 15.5 s before, and 11.3 after. Peak memory was 344 and 389 MiB, and then 387.
+All chart reads took 2.5 and 3.1 CPU-seconds, and then 3.8. The machine's load had about doubled, and the server's whole CPU time rose from 18 to 24 s, so those totals cannot be compared.
+
+The wait for the charts seems to be mostly for the air: 6 s into the rebuild only 2% of the history had been fetched, as handshakes and the backlog go first.
+Not tried: fetching the last hours' pages ahead of the backlog, fewer workers for the postponed pages, and lending to a chart without copying it.

@@ -7,11 +7,18 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// chains returns a function that finds any entity's chain. It is for a reader of many charts: the pages that are in
+// ForFewCharts has a new view search the pages that are in memory for each chart that is read, and returns it. After an
+// outage those hold tens of thousands of entries, and sorting them all would cost more than the reads.
+func (v *View) ForFewCharts() *View {
+	v.fewCharts = true
+	return v
+}
+
+// chains returns a function that finds any entity's chain. For a reader of many charts, the pages that are in
 // memory are sorted by entity once, and not searched for each.
 func (v *View) chains() func(event.Entity) chain {
 	filed := v.decodedPages
-	for len(filed) > 0 && filed[len(filed)-1].base == nil {
+	for !v.fewCharts && len(filed) > 0 && filed[len(filed)-1].base == nil {
 		filed = filed[:len(filed)-1]
 	}
 	newest := sync.OnceValue(func() map[event.Entity][]*event.Entry {

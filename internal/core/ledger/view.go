@@ -17,6 +17,7 @@ type View struct {
 	known        event.Spans
 	returned     event.Spans
 	awaited      Awaited // as Ledger.Awaited last gave it
+	fewCharts    bool    // see ForFewCharts
 	// Sure leaves out of the history the entries whose place in it is not known.
 	Sure bool
 }

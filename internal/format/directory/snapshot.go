@@ -139,8 +139,14 @@ func openSnapshot(p Part) (*Snapshot, error) {
 		return nil, err
 	}
 	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity][]event.Entry{}, Edition: packed.edition()}
+	lengths := map[event.Entity]int{} // a snapshot stays in memory, so its charts get no spare room
+	for i := range entries {
+		for _, entity := range entries[i].Entities {
+			lengths[entity]++
+		}
+	}
 	for _, entity := range entities {
-		s.Charts[entity] = nil
+		s.Charts[entity] = slices.Grow([]event.Entry(nil), lengths[entity])
 	}
 	for _, e := range entries {
 		for _, entity := range e.Entities {

@@ -10,11 +10,14 @@ import (
 // sent as its chains are read again must have them put back.
 
 // lentAmong is those of a chart's entries that are not its chain's own. Both are in order of position.
-func lentAmong(all, own []event.Entry) []event.Entry {
-	return slices.DeleteFunc(slices.Clone(all), func(e event.Entry) bool {
+func lentAmong(all, own []event.Entry) (lent []event.Entry) {
+	for _, e := range all {
 		_, found := slices.BinarySearchFunc(own, e.Position, func(e event.Entry, at event.Position) int { return e.Position.Compare(at) })
-		return found
-	})
+		if !found {
+			lent = append(lent, e)
+		}
+	}
+	return lent
 }
 
 // withLent makes a reading of a chain show some lent entries too, each in its place. The thinner must keep nothing.
