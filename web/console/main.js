@@ -16,7 +16,7 @@ import { proofScreen } from "./screens/proof.js";
 import { reviewScreen } from "./screens/review.js";
 import { servers } from "./screens/servers.js";
 import { setup } from "./screens/setup.js";
-import { signIn } from "./screens/signin.js";
+import { signIn, unlock, unlockAdvice } from "./screens/signin.js";
 import { forgetSlips } from "./slips.js";
 import { card, refresh } from "./ui.js";
 import { showTimesIn, some } from "./words.js";
@@ -87,7 +87,8 @@ const locked = ({ role }) =>
       "section",
       { class: "standing", "data-state": "rebuilding" },
       h("h1", { role: "status" }, headings.locked),
-      h("p", {}, role.warnings?.join(" ") ?? ""),
+      h("p", {}, role.revoked ? (role.warnings?.join(" ") ?? "") : unlockAdvice),
+      h("button", { onclick: () => location.reload() }, "Give the kit"),
     ),
   );
 
@@ -170,8 +171,9 @@ async function begin(page) {
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) {
       forgetSlips();
-      return signIn(page);
+      return error.detail.locked ? unlock(page) : signIn(page);
     }
+    if (error instanceof Refusal && error.detail.locked) return unlock(page);
     fill(page, h("p", { class: "problem" }, error instanceof Error && error.message, " Trying again…"));
     setTimeout(() => begin(page), every);
   }

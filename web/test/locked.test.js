@@ -4,7 +4,7 @@ import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { openConsole } from "./operator.js";
+import { openConsole, press } from "./operator.js";
 import { Phone } from "./phone.js";
 import { binary, eventually, Site } from "./site.js";
 
@@ -57,4 +57,43 @@ test("a site of three browsers", async (t) => {
     t.after(() => other.context().close());
     await eventually(() => assert.ok(!role().locked));
   });
+});
+
+test("a locked server's console asks for the kit, whether or not it is signed in", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  /** @type {Phone[]} */
+  const phones = [];
+  t.after(() => Promise.all(phones.map((phone) => phone.close())));
+  for (const colour of ["red", "blue", "green"]) phones.push(await Phone.enrol(site, { name: colour, carer: "Amina" }));
+  await phones[0]?.record("Register", { Wristband: "P-1", Name: name });
+  const role = () => JSON.parse(site.run("status", "--json")).role;
+  await eventually(() => assert.ok(site.events().length === 1 && !role().key_on_disk));
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  await page.getByRole("status").getByText("Whole").waitFor();
+  for (const phone of phones.splice(0)) await phone.close();
+  await site.stop();
+  await site.serve();
+  const asksForKit = async () => {
+    await page.getByLabel("Kit file").waitFor();
+    await page.getByText("This server is waiting for its key").waitFor();
+    await page.getByText("Open the app on any enrolled phone").waitFor();
+  };
+
+  await press(page, "Give the kit");
+  await asksForKit();
+
+  const cookies = await page.context().cookies();
+  await page.context().clearCookies();
+  await page.reload();
+  await asksForKit();
+
+  await page.context().addCookies(cookies);
+  await page.reload();
+  await asksForKit();
+  await page.getByLabel("Kit file").setInputFiles(site.kit);
+  await press(page, "Sign in with the kit");
+  await page.getByRole("button", { name: "Sign out" }).waitFor();
+  assert.ok(!role().locked);
 });

@@ -18,11 +18,14 @@ import (
 // it lets in no request that could go on to read records once the key comes.
 var openWhileLocked = []string{"/status", "/session", "/health", "/metrics"}
 
+// lockedDetail goes with a locked server's refusals, so that the console can ask for the kit.
+var lockedDetail = map[string]bool{"locked": true}
+
 // require lets through only requests whose token has a role. It logs what operators change.
 func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if err := a.host.AwaitKey(r.Context()); err != nil && !slices.Contains(openWhileLocked, r.URL.Path) {
-			return reply.With(http.StatusServiceUnavailable, err)
+			return &reply.Error{Status: http.StatusServiceUnavailable, Err: err, Detail: lockedDetail}
 		}
 		metPhone := a.metPhone.Load() // first, or a phone could come between the two
 		who, err := a.authorise(w, r, token.Presented(r), role)
@@ -51,7 +54,11 @@ func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, r
 	switch {
 	case errors.Is(err, token.ErrUnknown):
 		w.Header().Set("WWW-Authenticate", "Bearer")
-		return who, reply.With(http.StatusUnauthorized, err)
+		refusal := &reply.Error{Status: http.StatusUnauthorized, Err: err}
+		if a.host.Locked() && a.host.Role().Standby == nil {
+			refusal.Detail = lockedDetail
+		}
+		return who, refusal
 	case err == nil && !who.Role.Allows(role):
 		return who, reply.Errorf(http.StatusForbidden, "this needs a token with the role %s, and that one has %s", role, who.Role)
 	}
