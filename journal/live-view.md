@@ -106,7 +106,7 @@ A model that used the app as a nurse would got a dose to read as plainly due, wr
 | --- | --- |
 | The patient had passed through a ward whose phone was unheard. | Every ward since the last server counts. |
 | The app was closed while another ward's phone saved a dose. | The hub names the last unposted position of all the phones that it has heard. |
-| The server came back while the phone that gave it was still unheard. | Not mended: [N580](bugs/N580.md). An app is told only that some phones are unheard, and not which. |
+| The server came back while the phone that gave it was still unheard. | The app doubts each dose that could have been given before the return: [N580](bugs/N580.md). |
 
 ## What the simulator found
 

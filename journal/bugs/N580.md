@@ -1,13 +1,23 @@
 # N580: a server's return makes a doubted dose plainly due
 
-Open. A tester (a model) found it in real browsers.
+Fixed in the app, and open in the API. A tester (a model) found it in real browsers.
 
-**To see it.** Kill the server. A nurse whose phone is alone records a dose, and closes her app. A colleague's board rightly says "Ask if given", and names that phone.
+**Before the fix.** Kill the server. A nurse whose phone is alone records a dose, and closes her app. A colleague's board rightly says "Ask if given", and names that phone.
 Start a server. Once it has rebuilt, the board says "Due", and the dose form gives no warning, though `status` lists the phone as not heard. Only the chart says that some phones may hold more.
 When the phone returns, the two doses raise an alert.
 
-**Cause.** With a server, `doubtOfDoses` in `service/app` doubts a dose only during a rebuild. A server tells an app that some phones are unheard, and not which.
-To doubt every dose on that alone would leave no dose plainly due, in any ward, until the last phone was heard or written off.
+**Cause.** With a server, `doubtOfDoses` in `service/app` doubted a dose only during a rebuild.
 
-**A fix** would have the server name its unheard phones with the list of charts in use, and the app and the API's board apply the ward's rule to those.
-`TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard` is expected to fail until then.
+**Fix.** While any phone is unheard, the list of charts in use says when the server's term opened. The app doubts an order's next dose if it could have been given by then:
+the order and its last dose are older, and the dose was due no more than 2 h later. Until a new server's first list comes, it doubts every dose.
+
+| Option | Why not |
+| --- | --- |
+| Doubt every dose while a phone is unheard | The day shift's phones are off all night. |
+| Doubt by the unheard phones' wards | The same, since each ward has a day shift. It also misses a patient who moved in the outage. |
+
+**Cost.** After any restart with a phone off, staff are asked once about each order that was due about then, or is given as needed. The warning does not name the phone; `status` does.
+
+**Tests.** `TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard`, `TestTheDoubtAfterAnOutageEndsWhenThePhoneIsHeard` and `TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses`. None writes a phone off.
+
+**Still open.** The API, and the server's pages and exports, do not set `Doubt.UnheardBefore`, so they give the dose as due. In the app, a dose given over 2 h early, or of a drug with no order, is not allowed for.

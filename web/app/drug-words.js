@@ -8,6 +8,7 @@ const doubts = {
   lost: "Its doses may have been lost",
   offline: "No server: a colleague may have given it since",
   rebuilding: "Not all records are here yet: it may have been given since",
+  unheard: "It may have been given in the outage, on a phone that is not back yet",
   unfiled: "A record under To sort may change what is due",
   timing: "",
 };

@@ -28,6 +28,9 @@ type Due struct {
 	Until   int64  `json:"until,omitempty"`   // the order's end, after which the dose is missed and no longer wanted
 	Allergy string `json:"allergy,omitempty"` // as in Order
 	Why     string `json:"why,omitempty"`     // as Order.UnknownWhy
+
+	// After is when the order was made, or last had a dose. It is not stored, and without it a dose is only doubted more.
+	After int64 `json:"-"`
 }
 
 // An UnfiledDose is a dose that staff must file before it is known what is due, with the orders to choose from.
@@ -63,6 +66,7 @@ func (b Brief) WithOrders(orders []Order) Brief {
 	b.Due, b.DueUnknown, b.Running = nil, nil, nil
 	for _, o := range orders {
 		due := Due{Drug: o.Drug, At: cmp.Or(o.DueAt, o.ExpectedAt, o.StartsAt), Until: o.EndsAt, Allergy: o.Allergy, Why: o.UnknownWhy}
+		due.After = o.lastCare()
 		switch {
 		case o.DueState == DueYes:
 			b.Due = append(b.Due, due)
@@ -92,15 +96,20 @@ func (l *List) dosesToSort() (doses []*dose) {
 // Doubted allows for what the holder of a stored brief may lack, so that no board is folded again when a server comes or goes.
 func (b Brief) Doubted(d record.Doubt) Brief {
 	why := whyAllUnknown(d)
-	if why == "" {
+	if why == "" && d.UnheardBefore == 0 {
 		return b
 	}
 	b.DueUnknown = slices.Clone(b.DueUnknown)
+	var plain []Due
 	for _, due := range b.Due {
-		due.Why = why
+		if why == "" && !couldPrecede(d.UnheardBefore, due.After, due.At) {
+			plain = append(plain, due)
+			continue
+		}
+		due.Why = cmp.Or(why, WhyUnheard)
 		b.DueUnknown = append(b.DueUnknown, due)
 	}
 	slices.SortStableFunc(b.DueUnknown, soonestFirst)
-	b.Due = nil
+	b.Due = plain
 	return b
 }

@@ -15,7 +15,24 @@ const (
 	WhyLost       = "lost"       // a record that is missing may be its dose
 	WhyRebuilding = "rebuilding" // the server is still gathering records
 	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
+	WhyUnheard    = "unheard"    // a phone that the server has not heard since an outage may hold the dose
 )
+
+// mostEarly is how long before it is due a dose is taken to have possibly been given, in milliseconds.
+const mostEarly = 2 * hour
+
+// couldPrecede reports whether a dose that follows one time, and is due at another, could have been given by the end of
+// an outage. That end is zero if there is no outage to allow for.
+func couldPrecede(end, after, due int64) bool { return end != 0 && max(after, due-mostEarly) <= end }
+
+// lastCare is when the order was made, or last had a dose.
+func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) }
+
+// MayBeOnUnheardPhone reports whether the order's next dose could have been given during the last outage, on a phone
+// that has not been heard since.
+func (o Order) MayBeOnUnheardPhone(d record.Doubt) bool {
+	return o.Open() && couldPrecede(d.UnheardBefore, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
+}
 
 // markUnknown withdraws what is said to be due, wherever the chart could hide a dose.
 func (l *List) markUnknown() {
@@ -74,6 +91,9 @@ func Doubted(orders []Order, d record.Doubt) []Order {
 	orders = slices.Clone(orders)
 	for i := range orders {
 		orders[i].doubt(whyAllUnknown(d))
+		if orders[i].MayBeOnUnheardPhone(d) {
+			orders[i].doubt(WhyUnheard)
+		}
 	}
 	if d.Since != 0 {
 		doubtBefore(d.Since, orders)

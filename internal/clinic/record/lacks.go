@@ -19,6 +19,8 @@ type Doubt struct {
 	AsOf       int64 // when this copy was last known to be current, in Unix milliseconds; zero if never
 	// Live, if set, says how far colleagues' phones have kept an offline copy current since then.
 	Live string
+	// UnheardBefore, if set, is when the server came back. A phone that it has not heard may hold doses from before then.
+	UnheardBefore int64
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.

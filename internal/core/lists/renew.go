@@ -17,6 +17,9 @@ const maxAppended = 1 << 15
 
 // A Basis is the history as a list finds it.
 type Basis struct {
+	// UnheardBefore is set by the caller, and sent with the list as wire.List describes.
+	UnheardBefore int64
+
 	asOf        int64  // Unix milliseconds
 	standing    string // the site's, at that time
 	known, held event.Spans

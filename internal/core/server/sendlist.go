@@ -19,6 +19,9 @@ func (s *Server) sendLists() {
 		return
 	}
 	basis := s.reads.lister.Basis(s.clock.Present(), string(s.stateNow()), s.sharedVersion())
+	if len(s.rollCall().Unheard) > 0 {
+		basis.UnheardBefore = s.clock.Present() - s.terms.Age().Milliseconds()
+	}
 	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {

@@ -19,6 +19,9 @@ type List struct {
 	AsOf   int64    // Unix milliseconds
 	// Standing is the site's at that time. Unless it is "whole", the list may lack records from before then.
 	Standing string
+	// UnheardBefore is when the server's term opened, in Unix milliseconds, while some phone has not been heard in it.
+	// Otherwise it is zero.
+	UnheardBefore int64
 }
 
 // AskCharts asks for charts that are behind and that nobody has open.

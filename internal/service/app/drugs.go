@@ -13,6 +13,7 @@ import (
 const (
 	colleaguesUnheard = "There is no server and no other phone has answered, so this phone cannot tell whether a colleague has given this dose. Ask before you give it."
 	mayHaveGiven      = "A colleague may have given this dose. Ask before you give it."
+	phoneUnheard      = "Some phones have not been heard from since the server came back."
 	dosesNotGathered  = "Records are still being gathered, so a colleague may have given this dose. Ask before you give it."
 )
 
@@ -26,7 +27,10 @@ func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 	if !serving(engine) {
 		return record.Doubt{Offline: !a.blindSpotOf(chains, engine).none()}
 	}
-	return record.Doubt{Rebuilding: slices.ContainsFunc(chains, gathering)}
+	// Until this server's list has come, nothing says whether it has heard every phone.
+	assured := a.assurance(engine)
+	awaitsList := assured.Term != 0 && assured.Term != engine.Term
+	return record.Doubt{Rebuilding: awaitsList || slices.ContainsFunc(chains, gathering), UnheardBefore: assured.UnheardBefore}
 }
 
 // doubtsOfColleagues has staff ask before they give a dose that may have been given already.
@@ -42,8 +46,22 @@ func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []string {
 		return []string{words.Joined(" ", b.partial, c.nameUnheard(b.unheard), mayHaveGiven)}
 	case doubt.Rebuilding:
 		return []string{dosesNotGathered}
+	case doubt.UnheardBefore != 0 && c.mayBeOnUnheardPhone(draft, who.Key, doubt):
+		return []string{phoneUnheard + " " + mayHaveGiven}
 	}
 	return nil
+}
+
+// mayBeOnUnheardPhone reports whether a dose's order, or another of its drug, is in doubt since the last outage.
+func (a *App) mayBeOnUnheardPhone(dose *record.Record, patient string, doubt record.Doubt) bool {
+	table, err := a.drugTable()
+	if err != nil {
+		return true
+	}
+	p, _ := a.site().Patient(patient) // reading the chart cache cannot fail
+	return slices.ContainsFunc(p.Orders, func(o drugs.Order) bool {
+		return o.MayBeOnUnheardPhone(doubt) && (o.ID == drugs.OrderOf(dose) || table.Finds(o.Drug, dose.Field("drug")))
+	})
 }
 
 func (a *App) drugTable() (*drugs.Table, error) {

@@ -25,6 +25,8 @@ type heardList struct {
 	asOf     int64
 	standing string
 	asked    time.Time
+
+	unheardBefore int64
 }
 
 // since goes by the wall clock, since the other stands still while a phone sleeps.
@@ -74,7 +76,9 @@ func (a *App) takeList() {
 	old, _ := a.files().List()
 	a.files().Adopt(adopted.List, adopted.asOf, a.host.Status().Self.Ward, now())
 	if adopted.standing != rebuilding {
-		a.files().Assure(chartcache.Assurance{AsOf: adopted.asOf, Standing: adopted.standing})
+		a.files().Assure(chartcache.Assurance{
+			AsOf: adopted.asOf, Standing: adopted.standing, Term: adopted.Header.Edition.Term, UnheardBefore: adopted.unheardBefore,
+		})
 	}
 	a.listed.newest = heard
 	a.listed.adopted = adopted.asked
@@ -88,7 +92,7 @@ func (a *App) takeList() {
 
 // readList gives nil for changes that do not lead to a signed list, and has the whole list asked for next.
 func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
-	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, standing: answer.Standing, asked: a.listed.asked}
+	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, standing: answer.Standing, asked: a.listed.asked, unheardBefore: answer.UnheardBefore}
 	if len(answer.Packed) == 0 {
 		return heard
 	}

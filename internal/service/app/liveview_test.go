@@ -11,7 +11,6 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -324,16 +323,63 @@ func TestAWardThatAPatientHasPassedThroughMustBeHeardToo(t *testing.T) {
 }
 
 func TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard(t *testing.T) {
-	var state string
-	inWard(t, func(_ *testing.T, w *darkWard) {
+	inWard(t, func(t *testing.T, w *darkWard) {
 		w.hub.Close()
 		w.loseServer()
 		w.amal.write("P-1", "drug_dose", morphineDose)
 		w.amal.Close()
 		w.bea.wantDue(drugs.DueUnknown)
 		w.start()
-		w.bea.use(10*time.Minute, onScreen)
-		state = w.bea.chartOf("P-1").Orders[0].DueState
+		for range 600 {
+			w.bea.use(time.Second, onScreen)
+			w.bea.wantDue(drugs.DueUnknown)
+		}
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, phoneUnheard) {
+			t.Errorf("a second dose draws: %s", got)
+		}
 	})
-	knownbug.Expect(t, "N580", state == drugs.DueUnknown, "due is %q, though the phone that gave the dose is unheard", state)
+}
+
+// restartWithoutAmal replaces the server while one of the ward's phones is off.
+func (w *darkWard) restartWithoutAmal() {
+	w.loseServer()
+	w.amal.Close()
+	w.start()
+	w.bea.use(10*time.Minute, onScreen)
+	w.bea.wantDue(drugs.DueUnknown)
+	w.bea.wantOnBoard(0, 1)
+}
+
+// wantOnBoard checks how many of the one patient's doses are plain, and how many are in doubt.
+func (a offline) wantOnBoard(plain, doubted int) {
+	a.t.Helper()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if row := a.rows()[0]; len(row.Due) != plain || len(row.DueUnknown) != doubted {
+		a.t.Errorf("the board has %v due and %v in doubt", row.Due, row.DueUnknown)
+	}
+}
+
+func TestTheDoubtAfterAnOutageEndsWhenThePhoneIsHeard(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.restartWithoutAmal()
+		w.reopen(&w.amal)
+		w.work(time.Minute)
+		w.bea.wantDue(drugs.DueYes)
+		w.bea.wantOnBoard(1, 0)
+	})
+}
+
+func TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.restartWithoutAmal()
+		w.bea.write("P-1", "drug_dose", morphineDose)
+		w.bea.write("P-1", "drug_order", `"body":{"drug":"cefazolin","dose":"1 g","route":"IV","every_h":8}`)
+		w.bea.use(time.Minute, onScreen)
+		w.bea.wantDue(drugs.DueYes)
+		w.bea.wantOnBoard(2, 0)
+		if got := w.bea.warningsOf(cefazolinDose); strings.Contains(got, phoneUnheard) {
+			t.Errorf("a dose that was ordered since draws: %s", got)
+		}
+	})
 }
