@@ -22,7 +22,7 @@ The earlier checker caught all 166 faults that were planted in its records, and 
 | Fault | To see it | Control | State |
 | --- | --- | --- | --- |
 | After an upgrade, a restart could need a person. | Upgrade the server and three of six phones. Restart it with only the other three in reach, now upgraded too. It stays locked. | One of the first three unlocks it. | Fixed by 8eff25ab, and played again. |
-| A blank server with part of a long roster refuses a good token with 401, where it should say 503. | Rebuild a site with over 256 roster records, and call with a token of a later term. It showed in four rebuilds of six, and failed two of the histories of charts. | None of six, on a build before c4e64e48. | Open at 0399f0e5 |
+| A blank server with part of a long roster refuses a good token with 401, where it should say 503. | Rebuild a site with over 256 roster records, and call with a token of a later term. It showed in four rebuilds of six, and failed two of the histories of charts. | None of six, on a build before c4e64e48. | Fixed by 5bdd2f31: none of nine. Nothing else was played on that build. |
 
 ## The check's own mistakes
 
