@@ -68,8 +68,14 @@ We did not build positions that a holder keeps on condition that the earlier one
 On a quieter machine, before that last change and with the rest of this release, one seed of `ridgeback-wifi` settled in 22.6 s with 33.3 MB. With no native phones it took 25.7 s and 36.8 MB.
 A backlog write cost the server 14 µs to open, off the loop, and 5 to stamp and store. Its index, its outline and its file were not timed apart. Its page is made after the rebuild.
 
+On a quiet machine, one seed of `tent-is-hit` settled in 20.9 s with 32.4 MB, had the charts in use after 9.2 s, and stamped in 2.9 s at p99.
+A one-day outage with a quarter of the history settled in 28.6 s with 27.9 MB, and stamped in 6.4 s. Taking everything from holders had given 40.8 s, 29.3 MB and 26 s.
+
 ## Not done
 
+- **Slow authors of a backlog that is spread over crews** still send some of it, probably because they are asked before they are known to be slow. That took 6.6 s of the air after one day.
+- **The outage's channel filled once.** On the loaded machine, seed 4737 of `tent-is-hit` reached 100% of the airtime, and lost 31 writes. Offering strays again during a change of crew may
+  have fed that, and no longer happens. The same seed then lost none, but on a quiet machine, so the cause is not shown.
 - **`two-days-dark` has not been timed with the chosen design.** The first design put 71 MB on the air, and took 115 s with the drill's phones starved of CPU.
   Later runs did not get through the outage in the time that we had. Half of their CPU went on authors counting their copies, which they now do only when those change.
 - **Holders' CPU is on the critical path.** Five phones compress all of a twenty-minute backlog. No real phone has been timed at that.
