@@ -38,6 +38,9 @@ func TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole(t *testing.T) {
 	ambulance := phones[3]
 	write("safe", 3, phones...)
 	first.destroy()
+	for _, p := range phones[:3] { // or they would carry the ambulance's writes
+		p.stop()
+	}
 	write("local", 300, ambulance)
 	file := site.handOver("ambulance")
 	write("local", 1, ambulance)
@@ -48,6 +51,9 @@ func TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole(t *testing.T) {
 		t.Error("the file can be read")
 	}
 
+	for _, name := range []string{"amal", "bea", "chen"} {
+		site.runPhone(name)
+	}
 	second := site.blank("second", first.address())
 	second.await("caught-up", 12)
 	flipped := slices.Clone(sound)
