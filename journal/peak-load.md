@@ -57,3 +57,5 @@ A surge from 60 writes a second to 1,500 and back showed no gain in recovery: bo
 | Each waiting receipt's index was worked out again and again: 30% of the loop in a rebuild of 2,000 phones. | One that is far behind the keepers is weighed a sixteenth as often. `BenchmarkWaitingReceipts` fell from 1.79 ms to 0.13. |
 
 Keeping the tally exact by marking each phone that changes would need no pause. But many places change what a phone holds, and one that forgot to mark it would release a needed copy.
+
+With these changes and the rest of this release, the loop's busiest minute in `phones-5000` was 30.4% in one run. A reviewer had measured 98% for 0.6.0. They were not timed one by one.
