@@ -73,6 +73,7 @@ func TestAFormIsCheckedAgainstAllThatThePhoneHasReceived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, a := allergyInABacklog(t)
 		s.stop()
+		synctest.Wait() // until the phone has noticed
 		if got := a.doseWarnings("P-1", "penicillin"); got != "Allergic to penicillin." {
 			t.Errorf("the warnings are %q", got)
 		}
