@@ -5,7 +5,7 @@ import ts from "typescript-eslint";
 const markup = "People's text must stay text: build elements with common/dom.js.";
 
 export default defineConfig(
-  { ignores: ["app/built", "test/outside", "eslint.config.js"] },
+  { ignores: ["app/built", "common/vendor", "test/outside", "eslint.config.js"] },
   js.configs.recommended,
   ts.configs.recommended,
   {

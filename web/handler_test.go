@@ -131,7 +131,11 @@ func TestTheServerSignsItsSiteAndItsFiles(t *testing.T) {
 	for _, f := range statement.Release.Files {
 		paths = append(paths, f.Path)
 	}
-	if !slices.Equal(paths, []string{modulePath, "/", "/app/main.js"}) {
+	want := []string{modulePath, "/", "/app/main.js"}
+	for _, name := range []string{"ar", "en", "es", "fr", "index", "uk"} {
+		want = append(want, "/common/languages/"+name+".json")
+	}
+	if !slices.Equal(paths, want) {
 		t.Errorf("it lists %q", paths)
 	}
 }

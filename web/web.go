@@ -8,12 +8,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/service/app/about"
+	"lifeboat/web/languages"
 )
 
 //go:generate go run ./build
@@ -21,8 +24,20 @@ import (
 //go:embed app common
 var embedded embed.FS
 
-// Common serves /common/, the scripts that the console shares with the app.
-var Common = http.FileServerFS(embedded)
+// Common serves /common/, the scripts and the catalogues that the console shares with the app.
+var Common = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	if data, found := languages.Files()[strings.TrimPrefix(r.URL.Path, "/"+cataloguesFolder)]; found {
+		file{contentTypeJSON, data}.ServeHTTP(w, r)
+		return
+	}
+	http.FileServerFS(embedded).ServeHTTP(w, r)
+})
+
+// cataloguesFolder is where the pages find the files of package languages.
+const (
+	cataloguesFolder = "common/languages/"
+	contentTypeJSON  = "application/json"
+)
 
 // The files that are not served as they are.
 const (
@@ -82,6 +97,11 @@ func readRelease(folder fs.FS, name string) (*release, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(languages.Files())) {
+		data := languages.Files()[name]
+		fmt.Fprintf(hash, "%s %d %s", name, len(data), data)
+		r.add(cataloguesFolder+name, file{contentTypeJSON, data})
 	}
 	moduleHash, err := fs.ReadFile(folder, moduleHashFile)
 	if err == nil {
