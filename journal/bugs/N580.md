@@ -1,6 +1,6 @@
 # N580: a server's return makes a doubted dose plainly due
 
-Fixed in the app, and open in the API. A tester (a model) found it in real browsers.
+Fixed. A tester (a model) found it in real browsers.
 
 **Before the fix.** Kill the server. A nurse whose phone is alone records a dose, and closes her app. A colleague's board rightly says "Ask if given", and names that phone.
 Start a server. Once it has rebuilt, the board says "Due", and the dose form gives no warning, though `status` lists the phone as not heard. Only the chart says that some phones may hold more.
@@ -20,4 +20,9 @@ the order and its last dose are older, and the dose was due no more than 2 h lat
 
 **Tests.** `TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard`, `TestTheDoubtAfterAnOutageEndsWhenThePhoneIsHeard` and `TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses`. None writes a phone off.
 
-**Still open.** The API, and the server's pages and exports, do not set `Doubt.UnheardBefore`, so they give the dose as due. In the app, a dose given over 2 h early, or of a drug with no order, is not allowed for.
+**The server's own readers.** The first fix reached only the app: the time was worked out for the phones' list, and only a doubt that was applied after the fold used it.
+Now `Server.unheardBefore` gives that time to the list and to the standing, `cases.SiteOf` hands it to every fold on a server, and `Order.allowFor` is the one rule, in the fold or after it.
+The board's stored rows are folded again when it changes. A FHIR export gives a doubted order for one dose the status `unknown`, and now does so during a rebuild too.
+`TestNoReadCallsADoseDueWhileAPhoneThatMayHaveGivenItIsUnheard` and `TestTheBoardsDoubtEndsWhenThePhoneComesWithNothing` failed without that.
+
+**Limits.** A dose given over 2 h early, or of a drug with no order, is not allowed for.

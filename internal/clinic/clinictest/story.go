@@ -227,3 +227,6 @@ func (s *Story) Drugs() string { return "" }
 
 // DrugClasses is empty, which stands for the default table.
 func (s *Story) DrugClasses() string { return "" }
+
+// Awaiting says that the story has all its records.
+func (s *Story) Awaiting() (rebuilding bool, unheardBefore int64) { return false, 0 }

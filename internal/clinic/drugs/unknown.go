@@ -49,7 +49,7 @@ func (l *List) markUnknown() {
 		case len(o.unfiled) > 0 || l.chart.Unfiled(o.record):
 			o.doubt(WhyUnfiled)
 		}
-		o.doubt(whyAllUnknown(l.chart.Site.Doubt))
+		o.allowFor(l.chart.Site.Doubt)
 	}
 	// Until a server stamps a record whose clock has jumped, nothing says when its order began, was given or stops.
 	for _, r := range l.chart.History {
@@ -74,6 +74,14 @@ func (o *Order) doubt(why string) {
 	}
 }
 
+// allowFor doubts an order if the chart's holder may lack its latest dose.
+func (o *Order) allowFor(d record.Doubt) {
+	o.doubt(whyAllUnknown(d))
+	if o.MayBeOnUnheardPhone(d) {
+		o.doubt(WhyUnheard)
+	}
+}
+
 // whyAllUnknown gives the reason why a chart may lack any dose at all, or nothing.
 func whyAllUnknown(d record.Doubt) string {
 	switch {
@@ -90,10 +98,7 @@ func whyAllUnknown(d record.Doubt) string {
 func Doubted(orders []Order, d record.Doubt) []Order {
 	orders = slices.Clone(orders)
 	for i := range orders {
-		orders[i].doubt(whyAllUnknown(d))
-		if orders[i].MayBeOnUnheardPhone(d) {
-			orders[i].doubt(WhyUnheard)
-		}
+		orders[i].allowFor(d)
 	}
 	if d.Since != 0 {
 		doubtBefore(d.Since, orders)

@@ -42,6 +42,8 @@ type Evidence struct {
 	Voided    int      // how many entries that phones hold are void
 	Review    []string // the exceptions for what revoked phones and servers wrote
 	HeldBack  bool     // entries whose place in the order is not known are kept out of charts
+
+	UnheardBefore int64 // as in Standing
 }
 
 // StandingOf weighs the evidence. All that the state does not vouch for is among the exceptions, in words.
@@ -62,6 +64,7 @@ func StandingOf(h *history.History, e Evidence) Standing {
 		Stale:   e.Roll.Stale,
 		Except:  append([]string{}, e.Roll.Except...),
 	}
+	st.UnheardBefore = e.UnheardBefore
 	slices.Sort(st.Unheard)
 	if writtenOff > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))

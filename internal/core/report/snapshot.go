@@ -89,6 +89,11 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 // Standing is the site's.
 func (s *Snapshot) Standing() Standing { return s.standing }
 
+// Awaiting says whether history is still being gathered, and gives the standing's UnheardBefore.
+func (s *Snapshot) Awaiting() (rebuilding bool, unheardBefore int64) {
+	return s.standing.State == Rebuilding, s.standing.UnheardBefore
+}
+
 // GuideBy gives the snapshot the directory, by whose counts it names the charts of pages that are absent.
 // The first snapshot that the server took may know patients whom the guide's does not.
 func (s *Snapshot) GuideBy(guide directory.Guide, first *directory.Snapshot) {

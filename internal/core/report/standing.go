@@ -26,6 +26,9 @@ type Standing struct {
 
 	// Best is what the roll call allows. It is the state of a chart that lacks nothing, though the site may.
 	Best State `json:"-"`
+	// UnheardBefore is when this server took over, in Unix milliseconds, or zero if every phone has been heard since.
+	// An unheard phone may hold doses that were given before then.
+	UnheardBefore int64 `json:"-"`
 }
 
 // Now is the state for a reader who is not shown AsOf, and will take it for the present.

@@ -19,9 +19,7 @@ func (s *Server) sendLists() {
 		return
 	}
 	basis := s.reads.lister.Basis(s.clock.Present(), string(s.stateNow()), s.sharedVersion())
-	if len(s.rollCall().Unheard) > 0 {
-		basis.UnheardBefore = s.clock.Present() - s.terms.Age().Milliseconds()
-	}
+	basis.UnheardBefore = s.unheardBefore(s.rollCall())
 	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {

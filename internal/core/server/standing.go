@@ -57,12 +57,22 @@ func (s *Server) stateNow() State {
 	return Standing{State: report.Best(roll), Stale: roll.Stale}.Now()
 }
 
+// unheardBefore gives Standing.UnheardBefore, for phones and for the server's own readers alike.
+func (s *Server) unheardBefore(roll rollcall.Result) int64 {
+	if len(roll.Unheard) == 0 {
+		return 0
+	}
+	return s.terms.OpenedAt()
+}
+
 func (s *Server) standing() Standing {
+	roll := s.rollCall()
 	return report.StandingOf(s.history, report.Evidence{
-		Roll:      s.rollCall(),
-		Shortfall: s.shortfall(),
-		Voided:    s.rebuild.salvager.Voided().Len(),
-		Review:    slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
-		HeldBack:  s.holdingBack(),
+		Roll:          roll,
+		UnheardBefore: s.unheardBefore(roll),
+		Shortfall:     s.shortfall(),
+		Voided:        s.rebuild.salvager.Voided().Len(),
+		Review:        slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
+		HeldBack:      s.holdingBack(),
 	})
 }

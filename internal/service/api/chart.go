@@ -110,6 +110,7 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	spellings := cases.NewKin(c.names.Kin)
 	site := cases.SiteOf(c.names, spellings.Of)
 	site.EachLateDose = true
+	site.Doubt = record.Doubt{} // judge applies the chart's own doubt, which may be less than the site's
 	if err := a.foldIn(ctx, c, site); err != nil || spellings.Err != nil {
 		return cmp.Or(spellings.Err, err)
 	}
@@ -295,7 +296,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.mark = markOf(st)
 	c.Fingerprint = read[c.Entity].Fingerprint
 	c.Partial = c.Partial || mayLack
-	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
+	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard), UnheardBefore: st.UnheardBefore}
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}
@@ -358,6 +359,7 @@ func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool)
 		if c.Standing.AsOf.Before(st.AsOf) { // each is read at a moment of its own
 			st.AsOf = c.Standing.AsOf
 		}
+		st.UnheardBefore = max(st.UnheardBefore, c.Standing.UnheardBefore)
 		st.Stale = st.Stale || c.Standing.Stale
 		st.Unheard = withOthers(st.Unheard, c.Standing.Unheard)
 		st.Except = withOthers(st.Except, c.Standing.Except)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -56,6 +57,8 @@ type Roster interface {
 	Cleared(entity, kinship event.Entity) event.Spans
 	// Sought is the other positions that may hide one, and that no reachable phone has.
 	Sought(entity, kinship event.Entity) event.Spans
+	// Awaiting says whether history is still being gathered, and before when an unheard phone may have recorded doses.
+	Awaiting() (rebuilding bool, unheardBefore int64)
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -69,7 +72,9 @@ type Roster interface {
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
 func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 	copied, unheard := site.CopiedPhones(), site.Unheard()
+	rebuilding, unheardBefore := site.Awaiting()
 	return clinic.Site{
+		Doubt:      record.Doubt{Rebuilding: rebuilding, UnheardBefore: unheardBefore},
 		WrittenOff: site.WrittenOff(),
 		Cleared:    func(chain event.Entity) event.Spans { return site.Cleared(chain, clinic.Care{}.Kinship(chain)) },
 		Sought:     func(chain event.Entity) event.Spans { return site.Sought(chain, clinic.Care{}.Kinship(chain)) },
@@ -80,12 +85,8 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 	}
 }
 
-// Site is SiteOf the view, with the doubt that a rebuild casts on every chart.
-func (v View) Site(kin func(event.Entity) []event.Entity) clinic.Site {
-	site := SiteOf(v, kin)
-	site.Doubt.Rebuilding = v.Standing().State == server.Rebuilding
-	return site
-}
+// Site is SiteOf the view.
+func (v View) Site(kin func(event.Entity) []event.Entity) clinic.Site { return SiteOf(v, kin) }
 
 // loadedZones has each zone that the site has had, by name, since loading one reads a file.
 var loadedZones sync.Map
