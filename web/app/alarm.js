@@ -1,6 +1,7 @@
 // Keeps the screen awake while the server needs this phone. In always-on mode, for a plugged-in device, it is always
 // awake, and an alarm sounds when the server goes silent.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { call } from "./engine.js";
 import { part } from "./parts.js";
 import { settings } from "./settings.js";
@@ -64,30 +65,25 @@ function keepAwake(wanted) {
 }
 
 /** What each bit of a status's troubles means, from the lowest. */
-const troubles = [
-  "The server's disk is nearly full.",
-  "The USB copy is not being kept.",
-  "A spare or standby has taken over, or the spare has gone.",
-  "No standby is ready.",
-];
+const troubles = ["alarm.disk_nearly_full", "alarm.no_usb_copy", "alarm.taken_over", "alarm.no_standby"];
 
 /** @param {Status} status */
 function warning(status) {
-  const lines = troubles.filter((_, bit) => status.troubles & (1 << bit));
-  return lines.length > 0 && h("p", { role: "status" }, `${lines.join(" ")} Tell whoever looks after the server.`);
+  const lines = troubles.filter((_, bit) => status.troubles & (1 << bit)).map((key) => t(key));
+  return lines.length > 0 && h("p", { role: "status" }, [...lines, t("alarm.tell")].join(" "));
 }
 
-const tell = "Tell whoever looks after the server. Staff can keep working.";
+/** The keys of what each cause is called, and of what to do about it. */
 const notices = {
-  silent: ["The server has gone silent.", `Switch on the standby. ${tell}`],
-  diskFull: ["No server is at work. A server's disk is full, or has failed.", `Switch on the standby. ${tell}`],
-  refused: ["This device cannot keep watch.", "The server is running, and turns it away. Take it to the operator."],
+  silent: { what: "alarm.silent", advice: "alarm.switch_on" },
+  diskFull: { what: "alarm.disk_full", advice: "alarm.switch_on" },
+  refused: { what: "alarm.refused", advice: "alarm.refused_advice" },
 };
 
 function notice() {
-  const [what, advice] = notices[cause];
-  const silence = h("button", { onclick: () => (silenced = true) }, "Silence");
-  return h("div", { role: "alert" }, h("strong", {}, what), h("p", {}, advice), silence);
+  const { what, advice } = notices[cause];
+  const silence = h("button", { onclick: () => (silenced = true) }, t("alarm.silence"));
+  return h("div", { role: "alert" }, h("strong", {}, t(what)), h("p", {}, t(advice)), silence);
 }
 
 /**

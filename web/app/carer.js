@@ -1,12 +1,13 @@
 // Who is giving care. Phones are shared, so switching takes two taps and leaves an open form as it is.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { change, settings } from "./settings.js";
 import { steady } from "./steady.js";
 
 const remembered = 8;
 
 /** The button in the header that names the carer. */
-export const carerButton = h("button", { class: "carer", title: "Switch who is giving care", onclick: chooseCarer });
+export const carerButton = h("button", { class: "carer", onclick: chooseCarer });
 fill(carerButton, settings().carer);
 
 /**
@@ -26,7 +27,7 @@ export function chooseCarer() {
   const dialog = h(
     "dialog",
     {},
-    h("h2", {}, "Who is giving care?"),
+    h("h2", {}, t("carer.who")),
     h(
       "div",
       { class: "grid" },
@@ -35,8 +36,8 @@ export function chooseCarer() {
     h(
       "form",
       { method: "dialog", onsubmit: () => choose(name.value.trim()) },
-      h("label", {}, carers.length ? "Someone else" : "Your name", name),
-      h("button", { class: "primary" }, "Continue"),
+      h("label", {}, carers.length ? t("carer.other") : t("carer.name"), name),
+      h("button", { class: "primary" }, t("carer.continue")),
     ),
   );
   document.body.append(dialog);

@@ -1,17 +1,8 @@
 // How an order stands, in words, for the screens and the papers alike.
+import { t } from "../common/messages.js";
 import { siteNow, when } from "./time.js";
 import { dotted } from "./words.js";
 /** @import { Order } from "./types.js" */
-
-/** Why it is not known whether an order has had its dose. */
-const doubts = {
-  lost: "Its doses may have been lost",
-  offline: "No server: a colleague may have given it since",
-  rebuilding: "Not all records are here yet: it may have been given since",
-  unheard: "It may have been given in the outage, on a phone that is not back yet",
-  unfiled: "A record under To sort may change what is due",
-  timing: "",
-};
 
 /**
  * How much of an order's drug counts towards its daily maximum now.
@@ -20,9 +11,9 @@ const doubts = {
 function givenInADay({ recent_doses = [] }) {
   const dayMs = 24 * 3_600_000;
   const doses = recent_doses.filter((dose) => dose.at > siteNow() - dayMs);
-  if (doses.some((dose) => !dose.unit)) return "the last 24 h could not be added up";
+  if (doses.some((dose) => !dose.unit)) return t("order.day_unknown");
   const total = doses.reduce((sum, dose) => sum + dose.amount, 0);
-  return doses[0] && `${Number(total.toPrecision(6))}\u00a0${doses[0].unit} in the last 24\u00a0h`;
+  return doses[0] && t("order.day_total", { amount: `${Number(total.toPrecision(6))}\u00a0${doses[0].unit}` });
 }
 
 /**
@@ -31,12 +22,12 @@ function givenInADay({ recent_doses = [] }) {
  */
 function lastGiven({ shape, running_since, running_rate, last_dose, doses_unknown, lapsed }, time) {
   if (running_since) {
-    const state = lapsed ? "Last recorded as running" : "Running";
-    return `${state} at ${running_rate ?? "a rate that is not recorded"}, started ${time(running_since)}`;
+    const values = { rate: running_rate ?? t("order.no_rate"), time: time(running_since) };
+    return t(lapsed ? "order.was_running" : "order.running", values);
   }
-  if (shape === "infusion") return doses_unknown ? "Not recorded here as running" : "Not running";
-  if (last_dose) return `Last given ${time(last_dose)}`;
-  return doses_unknown ? "No dose is recorded here" : "Not given yet";
+  if (shape === "infusion") return doses_unknown ? t("order.not_running_here") : t("order.not_running");
+  if (last_dose) return t("order.last_given", { time: time(last_dose) });
+  return doses_unknown ? t("order.no_dose_here") : t("order.not_given");
 }
 
 /**
@@ -50,16 +41,20 @@ export function orderTimes(order, time = when) {
   const ended = ends_at !== undefined && ends_at <= now;
   const allowed = Math.max(not_before, order.shape === "as_needed" ? starts_at : 0, expected_at ?? 0);
   return dotted(
-    order.on_hold && "On hold",
+    order.on_hold && t("order.on_hold"),
     lastGiven(order, time),
-    withheld && `withheld ${time(withheld.at)}${withheld.reason ? ` (${withheld.reason})` : ""}`,
-    due_at && (ended ? `the dose of ${time(due_at)} was never recorded` : `due ${time(due_at)}`),
-    allowed > now && `not before ${time(allowed)}`,
+    withheld &&
+      t(withheld.reason ? "order.withheld_because" : "order.withheld", {
+        time: time(withheld.at),
+        reason: withheld.reason,
+      }),
+    due_at && (ended ? t("order.never_recorded", { time: time(due_at) }) : t("order.due", { time: time(due_at) })),
+    allowed > now && t("order.not_before", { time: time(allowed) }),
     givenInADay(order),
-    ends_at && `${ended ? "ended" : "until"} ${time(ends_at)}`,
-    unread_every && `may repeat: “${unread_every}” was not understood, so it is not known when it is due`,
-    unknown_why && doubts[unknown_why],
-    expected_at && expected_at <= now && `Ask whether the dose of ${time(expected_at)} was given`,
+    ends_at && t(ended ? "order.ended" : "order.until", { time: time(ends_at) }),
+    unread_every && t("order.unread_every", { text: unread_every }),
+    unknown_why && unknown_why !== "timing" && t(`order.doubt.${unknown_why}`),
+    expected_at && expected_at <= now && t("order.ask", { time: time(expected_at) }),
   );
 }
 
@@ -68,6 +63,6 @@ export function orderTimes(order, time = when) {
  * @param {Order} order
  */
 export const orderCautions = ({ allergy, unchecked }) => ({
-  allergy: allergy && `Matches the allergy to ${allergy}`,
-  unchecked: unchecked && "Not in the table of drugs, so not checked",
+  allergy: allergy && t("order.allergy", { substance: allergy }),
+  unchecked: unchecked && t("order.unchecked"),
 });

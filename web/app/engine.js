@@ -18,7 +18,7 @@ export const engineFailure = new Promise((resolve) => (report = resolve));
 export function loadEngine() {
   worker ??= new Worker("/app/worker/engine.js", { name: settings().store });
   worker.onmessage = (event) => (event.ports[0] ? linkToHub(event.data.hub, event.ports[0]) : takeAnswer(event));
-  worker.onerror = (event) => report(event.message ?? "The engine could not be loaded.");
+  worker.onerror = (event) => report(event.message ?? "");
 }
 
 // index.html runs this file by itself, so that the engine compiles while the screens are still loading.

@@ -1,5 +1,6 @@
 // Keeps the app on the phone, whole and up to date. The service worker holds the files, and the server decides when
 // they may be fetched.
+import { t } from "../common/messages.js";
 import { call } from "./engine.js";
 import { askAbout, currentSite, noteSite } from "./sites.js";
 /** @import { Kept, Release, Status } from "./types.js" */
@@ -118,7 +119,7 @@ export const incomplete = () => lookedAt >= 0 && !kept?.whole;
 /** The release that is running, in words. */
 export function version() {
   const current = updateReady() ? running : kept?.release;
-  return current ? `${current.name} (${current.version})` : "Not known";
+  return current ? `${current.name} (${current.version})` : t("more.version_unknown");
 }
 
 /** Whether a newer release has been fetched whole. It is used at the next start. */

@@ -1,16 +1,17 @@
 // Enrols this phone from an invitation's link.
 import { h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { cover } from "./cover.js";
 import { call } from "./engine.js";
 import { button } from "./parts.js";
 import { scanner } from "./scanner.js";
+import { languagePicker } from "./screens/language.js";
 import { showSite } from "./site-bar.js";
 import { joinAnother, moveTo, noteSite, otherSites, siteOfSlip, takePress } from "./sites.js";
 import { reason } from "./words.js";
 
 // An iPhone's home-screen app has storage of its own, so an invitation used in Safari would be wasted.
 const inSafariTab = "standalone" in navigator && navigator.standalone === false && navigator.maxTouchPoints > 0;
-const safariAdvice = "On an iPhone or iPad: tap Share, then Add to Home Screen, and scan the slip from there.";
 
 /**
  * @param {string} link
@@ -19,7 +20,13 @@ const safariAdvice = "On an iPhone or iPad: tap Share, then Add to Home Screen, 
  */
 function askForLink(link, problem) {
   return new Promise((given) => {
-    const input = h("input", { type: "url", required: true, value: link, placeholder: "https://…/#join=…" });
+    const input = h("input", {
+      type: "url",
+      dir: "ltr",
+      required: true,
+      value: link,
+      placeholder: "https://…/#join=…",
+    });
     /** @param {Event} event */
     const onsubmit = (event) => {
       event.preventDefault();
@@ -27,19 +34,20 @@ function askForLink(link, problem) {
     };
     const needsSlip = link === "" || problem !== "";
     cover(
-      "Join this site",
-      h(
-        "p",
-        {},
-        needsSlip ? "Scan code B on your slip, or paste its link." : "This invitation works once, on one phone.",
-      ),
-      inSafariTab && h("p", { class: "problem" }, safariAdvice),
+      t("join.title"),
+      h("p", {}, needsSlip ? t("join.scan") : t("join.once")),
+      inSafariTab && h("p", { class: "problem" }, t("join.safari")),
       problem !== "" && h("p", { class: "problem", role: "alert" }, problem),
       needsSlip && scanner(input, () => given(input.value)),
-      h("form", { onsubmit }, h("label", {}, "Invitation link", input), h("button", { class: "primary" }, "Join")),
+      h("form", { onsubmit }, h("label", {}, t("join.link"), input), h("button", { class: "primary" }, t("join.join"))),
       otherSites().map(([store, { name }]) =>
-        button(`Go back to ${name || "the earlier site"}`, async () => moveTo(store, await call("status")), "wide"),
+        button(
+          t("sites.go_back", { site: name || t("sites.earlier") }),
+          async () => moveTo(store, await call("status")),
+          "wide",
+        ),
       ),
+      languagePicker(() => given(askForLink(input.value, problem))),
     );
   });
 }
@@ -71,7 +79,7 @@ export async function join(link) {
   const named = link === "" ? undefined : nameSite(link, false).catch(() => {}); // Join tries again, and says why it fails
   for (let problem = "", pressed = takePress(); ; pressed = false) {
     if (!pressed) link = await askForLink(link, problem);
-    cover("Joining…");
+    cover(t("join.joining"));
     try {
       await named;
       await nameSite(link, true);

@@ -1,5 +1,6 @@
 // A list of the ward's patients, blood or alerts is shown together with what it may lack.
 import { h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { call } from "./engine.js";
 import { empty } from "./parts.js";
 
@@ -9,7 +10,7 @@ import { empty } from "./parts.js";
  */
 export async function listStanding() {
   const { lacks, online } = await call("status");
-  const unsure = online ? "Nothing has reached this phone yet." : "This phone has nothing to show here.";
+  const unsure = online ? t("list.nothing_yet") : t("list.nothing_here");
   return {
     notice: lacks !== "" && h("p", { class: "lacks caution", role: "status" }, lacks),
     nothing: (/** @type {string} */ ifSure) => empty(lacks === "" ? ifSure : unsure),

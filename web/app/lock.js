@@ -1,14 +1,15 @@
 // Locks the app at its start, on request, and when nobody has touched it for a while. Syncing goes on behind the lock.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { covered, uncover } from "./cover.js";
 import { button } from "./parts.js";
 import { choosePin, demandPin } from "./pin.js";
-import { count } from "./words.js";
 /** @import { Status } from "./types.js" */
 
 const idleMs = 5 * 60_000;
 const unsaved = h("span");
-const cancelChange = button("Cancel", uncover, "primary");
+/** The button that leaves a change of PIN. @type {HTMLElement | undefined} */
+let cancelChange;
 /** The first can be set to anything, and the second may stand still while the phone sleeps. */
 const clocks = () => ({ wall: Date.now(), running: performance.now() });
 let touched = clocks();
@@ -31,7 +32,10 @@ export async function lock() {
 }
 
 /** Asks for a new PIN in place of the old one. */
-export const changePin = () => choosePin(cancelChange).then(uncover);
+export function changePin() {
+  cancelChange = button(t("lock.cancel"), uncover, "primary");
+  return choosePin(cancelChange).then(uncover);
+}
 
 /**
  * Locks the app if it has been left alone, and keeps the lock screen's one line true.
@@ -39,7 +43,7 @@ export const changePin = () => choosePin(cancelChange).then(uncover);
  */
 export function watchLock(status) {
   const waiting = status.local + status.sending + status.copies.carried; // staff go by this before they clear the phone
-  fill(unsaved, `${status.name}: ${waiting ? `${count(waiting, "record")} not saved yet` : "all records saved"}`);
-  const changingPin = cancelChange.isConnected; // left open, it would let anyone in
+  fill(unsaved, t(waiting ? "lock.unsaved" : "lock.saved", { phone: status.name, n: waiting }));
+  const changingPin = cancelChange?.isConnected; // left open, it would let anyone in
   if ((!covered() || changingPin) && idle()) void lock();
 }

@@ -1,11 +1,13 @@
 // Starts the app, then keeps it up to date with the engine.
 import { h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { watchServer } from "./alarm.js";
 import { carer } from "./carer.js";
 import { cover, covered } from "./cover.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { CutShort, install, installed, keepInstalled, updateNeeded } from "./install.js";
 import { join } from "./join.js";
+import { loadLanguage } from "./language.js";
 import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
@@ -18,8 +20,6 @@ import { claimTab } from "./tab.js";
 import { followSite } from "./time.js";
 import { reason } from "./words.js";
 /** @import { Status } from "./types.js" */
-
-const erasedAdvice = "Records that were not yet saved may be lost: check them, and ask the operator for a new slip.";
 
 // The screens are most of the files, and load while the engine opens its store.
 const screens = import("./tabs.js");
@@ -37,30 +37,23 @@ function halt(title, why) {
   cover(
     title,
     h("p", {}, why),
-    button("Open again", () => location.reload(), "primary"),
+    button(t("start.again"), () => location.reload(), "primary"),
   );
 }
 
 /** @param {unknown} error */
-const fail = (error) => halt("Lifeboat has stopped", `${reason(error)} What was recorded is still on this phone.`);
+const fail = (error) => halt(t("start.stopped"), t("start.stopped_why", { reason: reason(error) }));
 
 async function retire() {
   stopEngine();
-  cover("Erasing…", h("p", {}, "Keep this app open."));
+  cover(t("start.erasing"), h("p", {}, t("start.keep_open")));
   await eraseSite();
-  halt(
-    "This phone has retired",
-    "Its records are safe on other phones or in the mission's archive, and have been erased from this one.",
-  );
+  halt(t("start.retired"), t("start.retired_why"));
 }
 
 /** @param {() => void} takeOver */
 function waitForTab(takeOver) {
-  cover(
-    "Open in another tab",
-    h("p", {}, "Lifeboat runs in one tab at a time."),
-    button("Use it here", takeOver, "primary"),
-  );
+  cover(t("start.other_tab"), h("p", {}, t("start.one_tab")), button(t("start.use_here"), takeOver, "primary"));
 }
 
 /** Lets the engine do a little of its work. Under a form it does only what cannot delay the write. */
@@ -79,7 +72,7 @@ async function keepUp() {
   let { ward } = status;
   for (let drawn = status.version; ;) {
     await work();
-    if (status.erased) return halt("The browser has cleared this phone", erasedAdvice);
+    if (status.erased) return halt(t("start.erased"), t("start.erased_advice"));
     if (status.retired) return retire();
     for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
     if (updateNeeded() && !formOpen() && !recording()) return location.reload();
@@ -104,10 +97,10 @@ async function followSlip() {
 
 async function main() {
   showSite();
-  await claimTab(waitForTab, () => halt("Moved to another tab", "Lifeboat runs in one tab at a time."));
+  await claimTab(waitForTab, () => halt(t("start.moved_tab"), t("start.one_tab")));
   loadEngine();
-  void engineFailure.then(fail);
-  cover("Opening…");
+  void engineFailure.then((why) => fail(why || t("start.no_engine")));
+  cover(t("start.opening"));
   status = await call("status");
   checkName(status);
   showSite();
@@ -124,20 +117,17 @@ async function main() {
   await Promise.all([keepUp(), unlocked.then(carer), askToPersist(), followSlip(), keepInstalled(() => status)]);
 }
 
-const trustAdvice =
-  "Check the Wi-Fi, that this phone's date is right, and that it trusts the site's certificate, as the slip explains.";
-
 /** Fetches the app, however many phones are ahead of this one, and starts it. */
 async function firstOpening() {
-  cover("Getting the app…", h("p", {}, "This happens once. Phones take turns, so keep this page open."));
+  cover(t("start.getting"), h("p", {}, t("start.getting_once")));
   try {
     await install();
   } catch (error) {
     if (error instanceof CutShort) setTimeout(firstOpening, 2_000);
-    else halt("The app could not be installed", trustAdvice);
+    else halt(t("start.not_installed"), t("start.trust_advice"));
     return;
   }
   await main().catch(fail);
 }
 
-void (installed() ? main().catch(fail) : firstOpening());
+void loadLanguage().then(() => (installed() ? main().catch(fail) : firstOpening()));

@@ -1,5 +1,6 @@
 // Screens form a stack, which the phone's own back button pops. No patient appears in the browser's history.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { carerButton } from "./carer.js";
 import { button, part } from "./parts.js";
 import { reason } from "./words.js";
@@ -30,7 +31,7 @@ addEventListener("popstate", () => {
 addEventListener("input", ({ target }) => {
   const screen = current();
   if (screen?.focus && part("screen").contains(/** @type {Node} */ (target)))
-    screen.unrecorded ??= "What you have typed is not recorded.";
+    screen.unrecorded ??= t("form.typed_unrecorded");
 });
 addEventListener("pointerdown", () => (pressed = true));
 for (const name of ["pointerup", "pointercancel"]) addEventListener(name, () => (pressed = false));
@@ -76,10 +77,10 @@ function back() {
   };
   const draw = () => [
     h("p", { class: "problem" }, unrecorded),
-    button("Back to the form", () => leave(), "primary wide"),
-    button("Throw it away", discard, "wide"),
+    button(t("form.back"), () => leave(), "primary wide"),
+    button(t("form.discard"), discard, "wide"),
   ];
-  return open({ title: "Not recorded", focus, draw, hear: current()?.hear });
+  return open({ title: t("form.not_recorded"), focus, draw, hear: current()?.hear });
 }
 
 /** @param {Screen} screen */
@@ -96,7 +97,8 @@ async function show() {
   const screen = current();
   const drawn = screen && (await content(screen));
   if (!screen || screen !== current()) return;
-  const backButton = stack.length > 1 && button(h("span", { "aria-label": "Back" }, "‹"), back, "back");
+  const backButton = stack.length > 1 && button(h("span", { "aria-label": t("tabs.back") }, "‹"), back, "back");
+  carerButton.title = t("carer.switch");
   fill(part("top"), backButton, h("h1", {}, screen.title), carerButton);
   fill(part("screen"), drawn);
   part("tabs").hidden = Boolean(screen.focus);

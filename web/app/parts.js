@@ -1,6 +1,7 @@
 // Small pieces that several screens share.
 import { h } from "../common/dom.js";
-import { capital, distinct, dotted, nameOf, wardName } from "./words.js";
+import { say, t, term } from "../common/messages.js";
+import { capital, distinct, dotted, either, nameOf, wardName } from "./words.js";
 /** @import { Child } from "../common/dom.js" */
 /** @import { Summary } from "./types.js" */
 
@@ -27,18 +28,11 @@ export const empty = (text) => h("p", { class: "empty" }, text);
  */
 export const section = (title, rows) => rows.length > 0 && h("section", {}, h("h2", {}, title), rows);
 
-/** What each category means. A colour is never shown without its name. */
-export const meanings = new Map([
-  ["red", "Immediate"],
-  ["yellow", "Delayed"],
-  ["green", "Minor"],
-  ["grey", "Expectant"],
-  ["black", "Dead or expectant"],
-]);
-
 /** @param {Summary} patient */
 export function triageTag({ triage }) {
-  const label = triage.category ? triage.category + (triage.disputed ? "?" : "") : "No triage";
+  const label = triage.category
+    ? term("category", triage.category) + (triage.disputed ? "?" : "")
+    : t("patient.no_triage");
   return h("span", { class: "triage", "data-category": triage.category }, label);
 }
 
@@ -51,15 +45,21 @@ export function bedOf({ place, home, claimed, claimed_beds = [] }, boardsWard) {
   const { ward, bed } = home ?? place;
   if (claimed && new Set([ward, ...claimed]).size > 1) {
     // The patient is on several boards, so no bed is shown without its ward.
-    const places = [place, ...claimed_beds].map((one) => `${wardName(one.ward)}${one.bed ? `, bed ${one.bed}` : ""}`);
+    const places = [place, ...claimed_beds].map((one) =>
+      one.bed ? t("patient.ward_and_bed", { ward: wardName(one.ward), bed: one.bed }) : wardName(one.ward),
+    );
     const withoutBed = claimed.filter((name) => ![place, ...claimed_beds].some((one) => one.ward === name));
-    return [...new Set([...places, ...withoutBed.map(wardName)])].filter(Boolean).join(" or ");
+    return either([...places, ...withoutBed.map(wardName)]);
   }
-  return dotted(!boardsWard && wardName(ward), bed && `Bed ${bed}`, home && `Now in ${wardName(place.ward)}`);
+  return dotted(
+    !boardsWard && wardName(ward),
+    bed && t("patient.bed", { bed }),
+    home && t("patient.now_in", { ward: wardName(place.ward) }),
+  );
 }
 
 /** @param {Summary} patient */
-export const substances = (patient) => distinct(patient.allergies.map((allergy) => allergy.substance)).join(", ");
+export const substances = (patient) => say(distinct(patient.allergies.map((allergy) => allergy.substance)));
 
 /**
  * Who a patient is, and what they must not be given. It heads the chart and every form.
@@ -67,21 +67,26 @@ export const substances = (patient) => distinct(patient.allergies.map((allergy) 
  */
 export function patientHeading(patient) {
   const { key, sex, age, blood_group, group_withheld, place, discharged } = patient;
-  const wards = patient.rivals && [...new Set(patient.rivals.map((rival) => wardName(rival.place.ward)))].join(" or ");
+  const wards = patient.rivals && either(patient.rivals.map((rival) => wardName(rival.place.ward)));
   const where = discharged
-    ? `Discharged: ${discharged}${patient.to_sort ? ", and may be back" : ""}`
+    ? t(patient.to_sort ? "patient.discharged_maybe_back" : "patient.discharged", {
+        outcome: term("outcome", discharged),
+      })
     : patient.claimed
       ? bedOf(patient, "")
-      : dotted(wardName(place.ward), place.bed && `bed ${place.bed}`);
-  const group = group_withheld ? "group in doubt" : blood_group && `group ${blood_group}`;
+      : dotted(wardName(place.ward), place.bed && t("patient.in_bed", { bed: place.bed }));
+  const group = group_withheld
+    ? t("patient.group_in_doubt")
+    : blood_group && t("patient.group", { group: blood_group });
   return h(
     "div",
     { class: "heading" },
     h("div", { class: "split" }, h("strong", { class: "name" }, nameOf(patient)), triageTag(patient)),
     h("p", {}, dotted(key, wards ?? where)),
-    h("p", {}, dotted(sex && capital(sex), age && `age ${age}`, group)),
-    patient.rivals && h("p", { class: "allergies" }, "This wristband may be on more than one person"),
-    patient.allergies.length > 0 && h("p", { class: "allergies" }, `Allergic to ${substances(patient)}`),
-    patient.no_known_allergies && h("small", {}, "No known drug allergies"),
+    h("p", {}, dotted(sex && capital(term("sex", sex)), age && t("patient.age", { age }), group)),
+    patient.rivals && h("p", { class: "allergies" }, t("patient.shared_wristband")),
+    patient.allergies.length > 0 &&
+      h("p", { class: "allergies" }, t("patient.allergic", { substances: substances(patient) })),
+    patient.no_known_allergies && h("small", {}, t("patient.no_allergies")),
   );
 }

@@ -1,5 +1,6 @@
 // The PIN keeps a passer-by out of the screens. It does not encrypt the records: the phone's own lock does that.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { cover } from "./cover.js";
 import { change, settings } from "./settings.js";
 /** @import { Child } from "../common/dom.js" */
@@ -27,7 +28,7 @@ async function hash(pin, salt) {
 function ask(title, hint, wayOut) {
   return new Promise((entered) => {
     let pin = "";
-    const dots = h("output", { class: "dots", "aria-label": "Digits entered" }, "○".repeat(digits));
+    const dots = h("output", { class: "dots", dir: "ltr", "aria-label": t("lock.digits") }, "○".repeat(digits));
     /** @param {string} key */
     const press = (key) => {
       if (key === "Backspace") pin = pin.slice(0, -1);
@@ -36,8 +37,8 @@ function ask(title, hint, wayOut) {
       if (pin.length === digits) entered(pin);
     };
     const keys = [..."1234567890"].map((key) => h("button", { onclick: () => press(key) }, key));
-    const erase = h("button", { onclick: () => press("Backspace") }, "Erase");
-    const pad = h("div", { class: "pad", tabindex: -1 }, keys, erase);
+    const erase = h("button", { onclick: () => press("Backspace") }, t("lock.erase"));
+    const pad = h("div", { class: "pad", dir: "ltr", tabindex: -1 }, keys, erase);
     pad.addEventListener("keydown", (event) => press(event.key));
     cover(title, h("p", {}, hint), dots, pad, wayOut);
     pad.focus();
@@ -49,9 +50,9 @@ function ask(title, hint, wayOut) {
  * @param {Child} [wayOut]
  */
 export async function choosePin(wayOut) {
-  for (let hint = "Four digits, shared by everyone who uses this phone."; ; hint = "Those differed. Start again.") {
-    const pin = await ask("Choose a PIN", hint, wayOut);
-    if (pin === (await ask("Enter it again", "To be sure of it.", wayOut))) {
+  for (let hint = t("lock.four_digits"); ; hint = t("lock.differed")) {
+    const pin = await ask(t("lock.choose"), hint, wayOut);
+    if (pin === (await ask(t("lock.again"), t("lock.to_be_sure"), wayOut))) {
       const salt = crypto.randomUUID();
       return change({ pin: { salt, hash: await hash(pin, salt) } });
     }
@@ -65,9 +66,9 @@ export async function choosePin(wayOut) {
 export async function demandPin(hint) {
   const { pin } = settings();
   if (!pin) return choosePin();
-  for (let title = "Enter the PIN"; ; title = "Wrong PIN. Try again") {
+  for (let title = t("lock.enter"); ; title = t("lock.wrong")) {
     if (settings().wrongPins >= freeTries) {
-      cover("Too many wrong PINs", h("p", {}, "Wait half a minute."));
+      cover(t("lock.too_many"), h("p", {}, t("lock.wait")));
       await new Promise((over) => setTimeout(over, pauseMs));
     }
     const right = (await hash(await ask(title, hint), pin.salt)) === pin.hash;

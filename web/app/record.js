@@ -1,5 +1,6 @@
 // The one way that a screen writes.
-import { h } from "../common/dom.js";
+import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { carer } from "./carer.js";
 import { call } from "./engine.js";
 import { part } from "./parts.js";
@@ -9,12 +10,12 @@ import { steady } from "./steady.js";
 
 const stuckMs = 5_000;
 
-const stuck = h(
-  "p",
-  { class: "problem", role: "alert" },
-  "NOT recorded yet: this phone cannot write to its storage. Write it on paper, keep the app open, and free some " +
-    "space. It will then be recorded, so do not enter it again.",
-);
+const stuck = h("p", { class: "problem", role: "alert" });
+
+function showStuck() {
+  fill(stuck, t("form.stuck"));
+  part("banners").after(stuck);
+}
 
 let underWay = 0;
 
@@ -30,7 +31,7 @@ export async function record(write, first) {
   const recorder = await carer();
   const { by } = write.body;
   const body = { ...write.body, ...(by && by !== recorder ? { recorder } : { by: recorder }) };
-  const patience = setTimeout(() => part("banners").after(stuck), stuckMs);
+  const patience = setTimeout(showStuck, stuckMs);
   underWay++;
   try {
     await first?.();

@@ -1,5 +1,6 @@
 // Reads a QR code with the camera. The engine decodes it, since only some browsers can.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { call } from "./engine.js";
 import { button } from "./parts.js";
 
@@ -45,13 +46,13 @@ async function watch(video) {
  * @param {() => unknown} filled
  */
 export function scanner(input, filled) {
-  const start = button("Scan the code", scan, "wide");
+  const start = button(t("scan.start"), scan, "wide");
   const box = h("div", {}, start);
   async function scan() {
-    const video = h("video", { class: "camera", playsinline: true, "aria-label": "The camera's view" });
+    const video = h("video", { class: "camera", playsinline: true, "aria-label": t("scan.view") });
     fill(box, video);
     const text = await watch(video).catch(() => undefined);
-    fill(box, start, text === undefined && h("p", { class: "problem", role: "alert" }, "The camera cannot be used."));
+    fill(box, start, text === undefined && h("p", { class: "problem", role: "alert" }, t("scan.no_camera")));
     if (!text) return;
     input.value = text;
     await filled();

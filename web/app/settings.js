@@ -16,6 +16,7 @@
  * @property {Record<string, Site>} sites By the name of their store.
  * @property {string} carer Who is giving care now.
  * @property {string[]} carers Everyone who has lately, most recent first.
+ * @property {string} [language] The tag of the language that was chosen.
  * @property {boolean} alwaysOn
  * @property {{ salt: string, hash: string }} [pin]
  * @property {number} wrongPins In a row.

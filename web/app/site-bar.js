@@ -1,23 +1,20 @@
 // The bar above every screen, the lock included. It names the site, and says what is wrong with the app itself.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { incomplete, updateNeeded } from "./install.js";
 import { part } from "./parts.js";
 import { currentSite, otherSites } from "./sites.js";
-import { count } from "./words.js";
 
 function warnings() {
   const unsent = otherSites().filter(([, site]) => site.unsaved > 0 && !site.practice);
   const mistakenFor = currentSite()?.mistakenFor;
   return [
-    mistakenFor &&
-      `This phone is NOT in ${mistakenFor}, and nothing written here goes there. Take it to the operator for a new slip.`,
-    ...unsent.map(
-      ([, site]) =>
-        `${count(site.unsaved, "record")} for ${site.name || "another site"} not saved yet. See More, Sites.`,
+    mistakenFor && t("sites.mistaken", { site: mistakenFor }),
+    ...unsent.map(([, site]) =>
+      t("sites.unsaved_elsewhere", { n: site.unsaved, site: site.name || t("sites.another") }),
     ),
-    incomplete() &&
-      "The browser has cleared part of this app. Keep it open until this line goes, or it will not start with no server.",
-    updateNeeded() && "This app is out of date. It restarts by itself once this form is closed.",
+    incomplete() && t("start.incomplete"),
+    updateNeeded() && t("start.out_of_date"),
   ];
 }
 
@@ -33,7 +30,7 @@ export function showSite() {
         "p",
         { class: site.practice ? "practice" : "real" },
         h("bdi", {}, site.name),
-        site.practice && " · Not for real patients",
+        site.practice && [" · ", t("sites.practice")],
       ),
     warnings().map((text) => text && h("p", { class: "warning", role: "status" }, text)),
   );

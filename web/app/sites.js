@@ -1,5 +1,6 @@
 // The sites that this phone has joined. It works in one at a time. Each has a store of its own, which stays as it is
 // when the phone leaves, so a record can neither go to the wrong site nor be lost by the move.
+import { t } from "../common/messages.js";
 import { call } from "./engine.js";
 import { eraseDatabases } from "./erase.js";
 import { change, settings } from "./settings.js";
@@ -64,9 +65,7 @@ export function askAbout(addresses, link) {
 export async function siteOfSlip(link) {
   const address = await call("slipAddress", link);
   const { statement } = await askAbout([...new Set([address, location.origin])], link).catch(() => {
-    throw new Error(
-      "the site of this slip does not answer. Check the Wi-Fi, that this phone's date is right, and that it trusts the site's certificate",
-    );
+    throw new Error(t("join.no_answer"));
   });
   return statement;
 }

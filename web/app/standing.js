@@ -1,9 +1,10 @@
 // Says, on every screen, how things stand: the server, the writes on their way, and the last one made.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { screenMaySleep } from "./alarm.js";
 import { part } from "./parts.js";
 import { clockLines } from "./time.js";
-import { count, states, when } from "./words.js";
+import { when } from "./words.js";
 /** @import { State, Status } from "./types.js" */
 
 const receiptMs = 4_000;
@@ -30,33 +31,31 @@ export const mayBeEvicted = () => evictable;
 export function stateTag(state) {
   // With the server gone, nothing is on its way, and the server's copy may be gone too.
   if (state === "stamped" && !online)
-    return h("span", { class: "state", "data-state": "local" }, "Maybe only on this phone");
-  return h("span", { class: "state", "data-state": state }, states[state]);
+    return h("span", { class: "state", "data-state": "local" }, t("state.maybe_local"));
+  return h("span", { class: "state", "data-state": state }, t(`state.${state}`));
 }
 
 /** Tells of a write that has just become local. */
 export function showReceipt() {
-  fill(part("receipt"), "Recorded", stateTag("local"));
+  fill(part("receipt"), t("form.recorded"), stateTag("local"));
   clearTimeout(receiptTimer);
   receiptTimer = setTimeout(() => fill(part("receipt")), receiptMs);
 }
 
 /** @param {Status} status */
 function need({ rebuilding, waiting_for, retiring }) {
-  if (waiting_for > 0) return `Open the app on ${count(waiting_for, "more phone")}: the server needs their records.`;
-  if (rebuilding) return "The server is gathering records from the phones.";
-  return retiring && "This phone is retiring. It erases itself once its records are safe elsewhere.";
+  if (waiting_for > 0) return t("banner.waiting_for", { n: waiting_for });
+  if (rebuilding) return t("banner.rebuilding");
+  return retiring && t("banner.retiring");
 }
 
 /** @param {Status} status */
 function serverLine(status) {
   const { refused, as_of } = status;
-  const screen = screenMaySleep() ? "Do not let the screen go dark." : "Its screen stays on meanwhile.";
-  if (refused && !status.retiring)
-    return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
-  if (status.no_room)
-    return `This phone's storage is full. It can record nothing, and its charts get nothing new${as_of ? ` after ${when(as_of)}` : ""}. Use paper, and free some space.`;
-  if (online) return need(status) && `${need(status)} Keep this app open. ${screen}`;
+  const screen = screenMaySleep() ? t("banner.screen_may_sleep") : t("banner.screen_stays_on");
+  if (refused && !status.retiring) return t("banner.refused");
+  if (status.no_room) return as_of ? t("banner.full_since", { time: when(as_of) }) : t("banner.full");
+  if (online) return need(status) && [need(status), t("start.keep_open"), screen].join(" ");
   if (performance.now() < graceMs) return false;
   return noServerLine(status);
 }
@@ -67,12 +66,12 @@ function noServerLine({ as_of, local, sending, copies }) {
   if (uncopied === 0) allCopiedAt = performance.now();
   const copying = copies.in_touch && performance.now() - allCopiedAt < copyingMs;
   const sentences = [
-    copies.in_touch ? "No server, but in touch with other phones." : "No server.",
-    copies.alone && !copies.in_touch && "This phone is alone.",
-    as_of && !copies.in_touch && `Charts are as of ${when(as_of)}.`,
+    copies.in_touch ? t("banner.in_touch") : t("banner.no_server"),
+    copies.alone && !copies.in_touch && t("banner.alone"),
+    as_of && !copies.in_touch && t("banner.as_of", { time: when(as_of) }),
     uncopied > 0 && !copying
-      ? `${count(uncopied, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`
-      : "Keep working.",
+      ? t(sending > 0 ? "banner.maybe_only_here" : "banner.only_here", { n: uncopied })
+      : t("banner.keep_working"),
   ];
   return sentences.filter(Boolean).join(" ");
 }
@@ -89,15 +88,11 @@ function update(element, children) {
 /** @param {Status} status */
 export function showStanding(status) {
   online = status.online;
-  const lines = [
-    serverLine(status),
-    ...clockLines(status),
-    status.reading && "This phone is still reading its records.",
-  ];
+  const lines = [serverLine(status), ...clockLines(status), status.reading && t("banner.reading")];
   update(
     part("banners"),
     lines.filter(Boolean).map((line) => h("p", {}, line)),
   );
   if (status.last && part("receipt").hasChildNodes())
-    update(part("receipt"), [h("span", {}, "Recorded"), stateTag(status.last)]);
+    update(part("receipt"), [h("span", {}, t("form.recorded")), stateTag(status.last)]);
 }

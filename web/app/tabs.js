@@ -1,5 +1,6 @@
 // The bar of main screens.
 import { fill, h } from "../common/dom.js";
+import { t } from "../common/messages.js";
 import { start } from "./navigation.js";
 import { part } from "./parts.js";
 import { bloodScreen } from "./screens/blood.js";
@@ -12,19 +13,20 @@ import { moreScreen } from "./screens/more.js";
 const badge = h("span", { class: "badge" });
 
 /**
- * Draws the bar, and opens the ward board.
+ * Draws the bar, and opens one of its screens.
  * @param {() => Status} status
+ * @param {"ward" | "more"} [first]
  */
-export function showTabs(status) {
+export function showTabs(status, first = "ward") {
   const screens = {
-    Ward: () => boardScreen(status().ward),
-    Find: () => findScreen(status().ward),
-    Blood: bloodScreen,
-    Inbox: inboxScreen,
-    More: () => moreScreen(status),
+    ward: () => boardScreen(status().ward),
+    find: () => findScreen(status().ward),
+    blood: bloodScreen,
+    inbox: inboxScreen,
+    more: () => moreScreen(status, () => void showTabs(status, "more")),
   };
-  const tabs = Object.entries(screens).map(([label, screen]) => {
-    const tab = h("button", {}, label, label === "Inbox" && badge);
+  const tabs = Object.entries(screens).map(([name, screen]) => {
+    const tab = h("button", { "aria-current": name === first && "page" }, t(`tabs.${name}`), name === "inbox" && badge);
     tab.addEventListener("click", () => {
       for (const other of tabs) other.ariaCurrent = other === tab ? "page" : null;
       void start(screen());
@@ -32,8 +34,8 @@ export function showTabs(status) {
     return tab;
   });
   fill(part("tabs"), tabs);
-  tabs[0]?.setAttribute("aria-current", "page");
-  return start(screens.Ward());
+  part("tabs").ariaLabel = t("tabs.label");
+  return start(screens[first]());
 }
 
 /** @param {Status} status */

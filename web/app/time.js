@@ -1,4 +1,5 @@
 // The site's time and zone, which every screen uses in place of this phone's own.
+import { t } from "../common/messages.js";
 /** @import { Status } from "./types.js" */
 
 const hourMs = 3_600_000;
@@ -6,11 +7,12 @@ const ownZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
 /**
  * A format that shows no seconds, and so can remember its text for each minute. Formatting is most of the cost of drawing a board.
+ * @param {string} locale
  * @param {Intl.DateTimeFormatOptions} options
  */
-function byTheMinute(options) {
+function byTheMinute(locale, options) {
   const mostRemembered = 5_000;
-  const format = new Intl.DateTimeFormat("en-GB", options);
+  const format = new Intl.DateTimeFormat(locale, { ...options, calendar: "gregory", numberingSystem: "latn" });
   /** @type {Map<number, string>} */
   const texts = new Map();
   return {
@@ -25,11 +27,14 @@ function byTheMinute(options) {
   };
 }
 
-/** @param {string} timeZone */
-const formatsFor = (timeZone) => ({
+/**
+ * @param {string} timeZone
+ * @param {string} [locale] Of the dates. A time of day is written in one way in every language.
+ */
+const formatsFor = (timeZone, locale = "en-GB") => ({
   timeZone,
-  time: byTheMinute({ timeZone, hour: "2-digit", minute: "2-digit" }),
-  date: byTheMinute({ timeZone, day: "numeric", month: "short", year: "numeric" }),
+  time: byTheMinute("en-GB", { timeZone, hour: "2-digit", minute: "2-digit" }),
+  date: byTheMinute(locale, { timeZone, day: "numeric", month: "short", year: "numeric" }),
 });
 
 const own = formatsFor(ownZone);
@@ -41,10 +46,15 @@ export function followSite({ zone, clock }) {
   correction = clock.correction;
   if (!zone || zone === site.timeZone) return;
   try {
-    site = formatsFor(zone);
+    site = formatsFor(zone, t("language.dates"));
   } catch {
     // An old browser lacks the newest names. The banner then says which zone is on the screen.
   }
+}
+
+/** Writes dates in the language that has just been chosen. */
+export function followLanguage() {
+  site = formatsFor(site.timeZone, t("language.dates"));
 }
 
 /** The site's time, in Unix milliseconds. */
@@ -58,26 +68,32 @@ export const shownZone = () => site.timeZone;
  * @param {number} ms
  */
 export function when(ms) {
-  if (Number.isNaN(new Date(ms + hourMs).getTime())) return "an impossible time";
-  const time = site.time.format(ms) + whichHour(ms);
+  if (Number.isNaN(new Date(ms + hourMs).getTime())) return t("time.impossible");
+  const time = timeOfDay(ms);
   const date = site.date.format(ms);
-  return date === site.date.format(siteNow()) ? time : `${date} ${time}`;
+  return date === site.date.format(siteNow()) ? time : t("time.dated", { date, time });
 }
+
+/**
+ * A time with its date, even if that is today.
+ * @param {number} ms
+ */
+export const dated = (ms) => t("time.dated", { date: site.date.format(ms), time: timeOfDay(ms) });
 
 /**
  * A date and a time in full, for paper.
  * @param {number} ms
  */
-export const inFull = (ms) => `${site.date.format(ms)} ${site.time.format(ms)}${whichHour(ms)} (${site.timeZone})`;
+export const inFull = (ms) => t("time.in_zone", { time: dated(ms), zone: site.timeZone });
 
 /**
- * Tells apart the two hours that read the same when the clocks go back.
+ * A time of day. It tells apart the two hours that read the same when the clocks go back.
  * @param {number} ms
  */
-function whichHour(ms) {
+function timeOfDay(ms) {
   const time = site.time.format(ms);
-  if (time === site.time.format(ms + hourMs)) return " (before the clocks go back)";
-  return time === site.time.format(ms - hourMs) ? " (after the clocks go back)" : "";
+  if (time === site.time.format(ms + hourMs)) return t("time.before_change", { time });
+  return time === site.time.format(ms - hourMs) ? t("time.after_change", { time }) : time;
 }
 
 /**
@@ -86,8 +102,9 @@ function whichHour(ms) {
  */
 function span(ms) {
   const minutes = Math.round(Math.abs(ms) / 60_000);
-  if (minutes < 115) return `${minutes} minutes`;
-  return minutes < 48 * 60 ? `${Math.round(minutes / 60)} hours` : `${Math.round(minutes / 1440)} days`;
+  if (minutes < 115) return t("time.minutes", { n: minutes });
+  if (minutes < 48 * 60) return t("time.hours", { n: Math.round(minutes / 60) });
+  return t("time.days", { n: Math.round(minutes / 1440) });
 }
 
 /**
@@ -95,13 +112,13 @@ function span(ms) {
  * @param {Status} status
  */
 export function clockLines({ zone, clock }) {
-  const wrong = `This phone's clock is ${span(clock.correction)} ${clock.correction > 0 ? "slow" : "fast"}.`;
+  const wrong = clock.correction > 0 ? "time.slow" : "time.fast";
   const otherZone = site.time.format(siteNow()) !== own.time.format(siteNow());
   return [
-    clock.correction !== 0 && `${wrong} The app uses the site's time: ${when(siteNow())}.`,
-    clock.dispute !== 0 && `This phone's clock was ${span(clock.dispute)} from the server's. Check the time on both.`,
-    clock.set_back && "This phone's date has gone back. Set it: what is due or expired may be shown wrongly.",
-    otherZone && `Times are the site's (${site.timeZone}), not this phone's.`,
-    zone && zone !== site.timeZone && `This browser does not know the site's zone, ${zone}. Update it.`,
+    clock.correction !== 0 && t(wrong, { span: span(clock.correction), time: when(siteNow()) }),
+    clock.dispute !== 0 && t("time.disputed", { span: span(clock.dispute) }),
+    clock.set_back && t("time.set_back"),
+    otherZone && t("time.other_zone", { zone: site.timeZone }),
+    zone && zone !== site.timeZone && t("time.unknown_zone", { zone }),
   ];
 }

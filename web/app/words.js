@@ -1,25 +1,7 @@
 // Puts values into the words that staff see.
+import { joined, t } from "../common/messages.js";
 import { when } from "./time.js";
-/** @import { Alert, Chart, State, Summary, Unit } from "./types.js" */
-
-/** @type {Record<State, string>} */
-export const states = {
-  local: "Only on this phone",
-  copied: "On three phones",
-  posted: "From a colleague's phone",
-  stamped: "Sending",
-  safe: "Saved",
-  refused: "Not accepted",
-};
-
-/** @type {Record<Unit["fate"], string>} */
-export const fates = {
-  unknown: "Not received",
-  in_stock: "In stock",
-  out: "Out",
-  transfused: "Transfused",
-  discarded: "Discarded",
-};
+/** @import { Alert, Chart, Summary } from "./types.js" */
 
 export { when };
 
@@ -36,7 +18,13 @@ export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1).re
  * Joins the parts that are there.
  * @param {...(string | number | false | undefined)} parts
  */
-export const dotted = (...parts) => parts.filter(Boolean).join(" · ");
+export const dotted = (...parts) => joined(" · ", parts.filter(Boolean));
+
+/**
+ * Lists alternatives, each of them once.
+ * @param {string[]} texts
+ */
+export const either = (texts) => joined(` ${t("list.or")} `, [...new Set(texts)]);
 
 /**
  * Leaves out the texts that repeat another, in any case.
@@ -45,7 +33,8 @@ export const dotted = (...parts) => parts.filter(Boolean).join(" · ");
 export const distinct = (texts) => [...new Map(texts.map((text) => [text.toLowerCase(), text])).values()];
 
 /** @param {Summary} patient */
-export const nameOf = (patient) => patient.name || (patient.alias ? `“${patient.alias}”` : "Name not known");
+export const nameOf = (patient) =>
+  patient.name || (patient.alias ? t("patient.alias", { alias: patient.alias }) : t("patient.no_name"));
 
 /**
  * The latest of each vital sign, with when it was taken. The newest come first.
@@ -55,10 +44,12 @@ export function vitalsText({ signs }) {
   const newestFirst = signs.toSorted((a, b) => b.at - a.at);
   const sets = [...new Set(newestFirst.map((sign) => when(sign.at)))].map((time) => {
     const taken = signs.filter((sign) => when(sign.at) === time);
-    const readings = taken.map(({ name, value, unlikely }) => `${name} ${value}${unlikely ? " (check)" : ""}`);
-    return `${readings.join(", ")} (${time})`;
+    const readings = taken.map(({ name, value, unlikely }) =>
+      t(unlikely ? "chart.unlikely_sign" : "chart.sign", { name, value }),
+    );
+    return t("chart.signs_at", { readings, time });
   });
-  return sets.length > 0 ? `Vitals: ${sets.join("; ")}` : undefined;
+  return sets.length > 0 ? t("chart.signs", { sets: joined("; ", sets) }) : undefined;
 }
 
 /**
@@ -77,7 +68,7 @@ export const alertText = ({ text, remedy }) => (remedy ? `${text} ${remedy}` : t
 export const isToSort = ({ kind, remedy }) => kind === "stay" && remedy !== undefined;
 
 /** @param {string} ward */
-export const wardName = (ward) => (/^(\d+|\w)$/.test(ward) ? `Ward ${ward}` : ward);
+export const wardName = (ward) => (/^(\d+|\w)$/.test(ward) ? t("patient.ward", { ward }) : ward);
 
 /**
  * An error as a sentence.

@@ -1,5 +1,6 @@
 // Forms for a blood unit's way from the cold store to a patient.
 import { h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { capital, dotted } from "../words.js";
 import { choice, groups, moment, number, required, text, tick } from "./fields.js";
@@ -11,9 +12,9 @@ import { chartForm, formScreen } from "./form.js";
 const bloodUnit = (key) => ({ type: "blood_unit", key });
 
 const labelFields = () => [
-  text("number", "Donation number, then the boxed character", { ...required, autocapitalize: "characters" }),
-  text("code", "Product code", { autocapitalize: "characters" }),
-  h("small", {}, "For blood that was collected here, give the bag's own number, such as WBB-014."),
+  text("number", t("blood.number"), { ...required, autocapitalize: "characters" }),
+  text("code", t("blood.code"), { autocapitalize: "characters" }),
+  h("small", {}, t("blood.local_hint")),
 ];
 
 /**
@@ -29,7 +30,7 @@ async function checkLabel({ number, code = "", ...body }, use) {
 export function receiveForm() {
   /** @param {Body} filled */
   const prepare = async ({ last_day, ...filled }) => {
-    if (last_day && filled.expires) throw new Error("Give the expiry once: its date, or its date and time");
+    if (last_day && filled.expires) throw new Error(t("blood.expiry_twice"));
     const expires = filled.expires ?? last_day; // a date lasts to the end of that day
     const receipt = { receiving: true, product: String(filled.product), expires };
     const { key, body, warnings } = await checkLabel({ ...filled, expires }, receipt);
@@ -37,13 +38,13 @@ export function receiveForm() {
   };
   const fields = [
     labelFields(),
-    choice("group", "Group", groups, { required: true }),
-    choice("product", "Product", ["red_cells", "whole_blood", "plasma", "platelets"], { required: true }),
-    text("last_day", "Expiry date", { type: "date", min: "2002-01-01" }),
-    moment("expires", "Or its date and time, if the label gives both"),
-    text("holder", "Kept in"),
+    choice("group", t("blood.group"), groups, { required: true }),
+    choice("product", t("blood.product"), ["red_cells", "whole_blood", "plasma", "platelets"], { required: true }),
+    text("last_day", t("blood.expiry_date"), { type: "date", min: "2002-01-01" }),
+    moment("expires", t("blood.expiry_time")),
+    text("holder", t("blood.kept_in")),
   ];
-  return formScreen(bloodUnit(""), { title: "Receive blood", kind: "blood_receive", fields, prepare });
+  return formScreen(bloodUnit(""), { title: t("blood.receive_title"), kind: "blood_receive", fields, prepare });
 }
 
 /** @param {Chart} chart */
@@ -55,11 +56,11 @@ export function transfusionForm(chart) {
   };
   const fields = [
     labelFields(),
-    number("volume_ml", "Volume, ml"),
-    tick("emergency", "Emergency release"),
-    text("reaction", "Reaction, if any"),
+    number("volume_ml", t("blood.volume")),
+    tick("emergency", t("blood.emergency")),
+    text("reaction", t("blood.reaction")),
   ];
-  return chartForm(chart, { title: "Transfuse", kind: "transfusion", fields, prepare });
+  return chartForm(chart, { title: t("chart.transfuse"), kind: "transfusion", fields, prepare });
 }
 
 /**
@@ -71,7 +72,7 @@ function unitForm({ key: label, same_as, group, product }, form) {
   const heading = h(
     "p",
     { class: "card" },
-    h("strong", {}, dotted(group, capital(product ?? "blood"))),
+    h("strong", {}, dotted(group, capital(term("product", product ?? "blood")))),
     h("small", {}, key),
   );
   return formScreen(bloodUnit(key), { heading, ...form });
@@ -90,18 +91,33 @@ const checkMovement = (unit, moving) => async (body) => {
 
 /** @param {Unit} unit */
 export function handoverForm(unit) {
-  const fields = [text("to", "To whom, or where", required)];
-  return unitForm(unit, { title: "Hand over", kind: "blood_handover", fields, prepare: checkMovement(unit, "out") });
+  const fields = [text("to", t("blood.to"), required)];
+  return unitForm(unit, {
+    title: t("blood.hand_over"),
+    kind: "blood_handover",
+    fields,
+    prepare: checkMovement(unit, "out"),
+  });
 }
 
 /** @param {Unit} unit */
 export function returnForm(unit) {
-  const fields = [text("holder", "Kept in")];
-  return unitForm(unit, { title: "Back to stock", kind: "blood_return", fields, prepare: checkMovement(unit, "back") });
+  const fields = [text("holder", t("blood.kept_in"))];
+  return unitForm(unit, {
+    title: t("blood.return_title"),
+    kind: "blood_return",
+    fields,
+    prepare: checkMovement(unit, "back"),
+  });
 }
 
 /** @param {Unit} unit */
 export function discardForm(unit) {
-  const fields = [text("reason", "Why", required)];
-  return unitForm(unit, { title: "Discard", kind: "blood_discard", fields, prepare: checkMovement(unit, "away") });
+  const fields = [text("reason", t("form.why"), required)];
+  return unitForm(unit, {
+    title: t("blood.discard"),
+    kind: "blood_discard",
+    fields,
+    prepare: checkMovement(unit, "away"),
+  });
 }

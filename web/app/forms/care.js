@@ -1,7 +1,6 @@
 // Forms for what was found and done.
 import { h } from "../../common/dom.js";
-import { meanings } from "../parts.js";
-import { capital } from "../words.js";
+import { t, term } from "../../common/messages.js";
 import { choice, moment, number, pair, prose, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
 import { reportTicks } from "./ticks.js";
@@ -19,66 +18,72 @@ export function triageForm(chart) {
   /** @param {Body} body */
   const prepare = (body) => {
     const known = schemes[String(body.scheme)]?.includes(String(body.category));
-    if (!known) throw new Error(`${body.scheme} has no ${body.category} category`);
+    if (!known)
+      throw new Error(
+        t("care.no_category", { scheme: body.scheme, category: term("category", String(body.category)) }),
+      );
     return { body };
   };
   /** @param {string} category */
-  const say = (category) => `${capital(category)}: ${meanings.get(category)?.toLowerCase()}`;
+  const say = (category) => t(`care.category.${category}`);
   const chosen = Object.keys(schemes).find((scheme) => scheme === chart.triage.scheme) ?? "START";
   const fields = [
-    choice("category", "Category", [...meanings.keys()], { required: true, say }),
-    choice("scheme", "Scheme", Object.keys(schemes), { chosen }),
+    choice("category", t("care.category"), ["red", "yellow", "green", "grey", "black"], { required: true, say }),
+    choice("scheme", t("care.scheme"), Object.keys(schemes), { chosen }),
   ];
-  return chartForm(chart, { title: "Triage", kind: "triage", fields, prepare });
+  return chartForm(chart, { title: t("chart.triage"), kind: "triage", fields, prepare });
 }
 
 /** @param {Chart} chart */
 export function vitalsForm(chart) {
   /** @param {Body} body */
   const prepare = (body) => {
-    if (Object.keys(body).every((name) => name === "at" || name === "by"))
-      throw new Error("Nothing has been filled in");
+    if (Object.keys(body).every((name) => name === "at" || name === "by")) throw new Error(t("form.empty"));
     return { body };
   };
   const fields = [
-    pair(number("pulse", "Pulse"), number("resp", "Breaths a minute")),
-    pair(number("systolic", "BP systolic"), number("diastolic", "BP diastolic")),
-    pair(number("spo2", "SpO₂ %"), number("temp", "Temperature °C")),
-    pair(number("gcs", "GCS (3 to 15)"), number("pain", "Pain (0 to 10)")),
-    number("weight", "Weight, kg"),
+    pair(number("pulse", t("care.pulse")), number("resp", t("care.resp"))),
+    pair(number("systolic", t("care.systolic")), number("diastolic", t("care.diastolic"))),
+    pair(number("spo2", t("care.spo2")), number("temp", t("care.temp"))),
+    pair(number("gcs", t("care.gcs")), number("pain", t("care.pain"))),
+    number("weight", t("care.weight")),
   ];
-  return chartForm(chart, { title: "Vitals", kind: "vitals", fields, prepare });
+  return chartForm(chart, { title: t("chart.vitals"), kind: "vitals", fields, prepare });
 }
 
 /** @param {Chart} chart */
 export function allergyForm(chart) {
   const fields = [
-    text("substance", "Allergic to", required),
-    text("reaction", "Reaction"),
-    choice("severity", "Severity", ["mild", "moderate", "severe"]),
+    text("substance", t("care.substance"), required),
+    text("reaction", t("care.reaction")),
+    choice("severity", t("care.severity"), ["mild", "moderate", "severe"]),
   ];
-  return chartForm(chart, { title: "Allergy", kind: "allergy", fields });
+  return chartForm(chart, { title: t("chart.allergy"), kind: "allergy", fields });
 }
 
 /** @param {Chart} chart */
 export const noteForm = (chart) =>
-  chartForm(chart, { title: "Note", kind: "note", fields: [prose("text", "Note", { required: true, rows: 8 })] });
+  chartForm(chart, {
+    title: t("chart.note"),
+    kind: "note",
+    fields: [prose("text", t("chart.note"), { required: true, rows: 8 })],
+  });
 
 /** @param {Chart} chart */
 export function surgeryForm(chart) {
   const fields = [
-    text("procedure", "Procedure", required),
-    text("indication", "Indication"),
-    choice("side", "Side", ["left", "right", "both", "neither"]),
-    pair(text("team", "Team"), text("anaesthesia", "Anaesthesia")),
-    moment("start", "Start"),
-    moment("end", "End"),
-    prose("findings", "Findings"),
-    pair(number("blood_loss_ml", "Blood loss, ml"), number("packs_left", "Packs left in")),
-    text("planned_return", "Planned return to theatre"),
+    text("procedure", t("care.procedure"), required),
+    text("indication", t("care.indication")),
+    choice("side", t("care.side"), ["left", "right", "both", "neither"]),
+    pair(text("team", t("care.team")), text("anaesthesia", t("care.anaesthesia"))),
+    moment("start", t("care.start")),
+    moment("end", t("care.end")),
+    prose("findings", t("care.findings")),
+    pair(number("blood_loss_ml", t("care.blood_loss")), number("packs_left", t("care.packs"))),
+    text("planned_return", t("care.planned_return")),
     reportTicks("surgery"),
   ];
-  return chartForm(chart, { title: "Surgery note", kind: "surgery", fields });
+  return chartForm(chart, { title: t("care.surgery_title"), kind: "surgery", fields });
 }
 
 /**
@@ -87,11 +92,11 @@ export function surgeryForm(chart) {
  */
 export function addendumForm(chart, surgery) {
   return chartForm(chart, {
-    title: "Addendum",
+    title: t("care.addendum"),
     kind: "surgery",
     fields: [
       h("p", { class: "card" }, surgery.text),
-      prose("findings", "To add", { required: true }),
+      prose("findings", t("care.to_add"), { required: true }),
       reportTicks("surgery"),
     ],
     prepare: (body) => ({ body: { ...body, addendum_to: surgery.id } }),

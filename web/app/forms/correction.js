@@ -1,5 +1,6 @@
 // The form that strikes a record through.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { patientHeading } from "../parts.js";
 import { dotted, when } from "../words.js";
 import { required, text } from "./fields.js";
@@ -12,10 +13,13 @@ import { formScreen } from "./form.js";
  */
 export function correctionForm(target, page) {
   const given = page.at[target.id];
-  const time = given === undefined ? when(target.time) : `${when(given)} (written ${when(target.time)})`;
+  const time =
+    given === undefined
+      ? when(target.time)
+      : t("history.written_later", { given: when(given), written: when(target.time) });
   const [entity, ...also] = /** @type {[Entity, ...Entity[]]} */ (target.entities);
   return formScreen(entity, {
-    title: "Correct",
+    title: t("history.correct"),
     kind: "correction",
     heading: h(
       "div",
@@ -23,10 +27,7 @@ export function correctionForm(target, page) {
       "stays" in page && patientHeading(page),
       h("p", { class: "card" }, target.text, h("small", {}, dotted(entity.key, time, target.author))),
     ),
-    fields: [
-      h("p", {}, "This record will stay in the chart, struck through. Afterwards, record what is right."),
-      text("reason", "What was wrong", required),
-    ],
+    fields: [h("p", {}, t("history.correct_hint")), text("reason", t("history.what_was_wrong"), required)],
     prepare: (body) => ({ body: { ...body, target: target.id }, also }),
   });
 }

@@ -1,5 +1,6 @@
 // Forms for drug orders and doses.
 import { fill, h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { orderTimes } from "../drug-words.js";
 import { call } from "../engine.js";
 import { siteNow } from "../time.js";
@@ -9,8 +10,6 @@ import { chartForm } from "./form.js";
 /** @import { Body, Chart, Order } from "../types.js" */
 
 const routes = ["IV", "IM", "SC", "IO", "oral", "SL", "PR", "NG", "inhaled", "nasal", "topical", "eye", "ear", "other"];
-const amountLabel = "Amount, with its unit";
-const rateLabel = "Rate, such as 100 ml/h";
 
 /**
  * The drug and its route, above a note of what Record will and will not check.
@@ -28,8 +27,8 @@ function drugFields({ allergies }, route) {
     fill(coverage, ...notes.map((note) => h("small", { class: "caution" }, note)));
   };
   void call("drugNames", {}).then((all) => fill(names, ...all.map((value) => h("option", { value }))));
-  const name = text("drug", "Drug", { ...required, list: names.id });
-  const fields = h("div", { oninput }, name, names, choice("route", "Route", routes, route), coverage);
+  const name = text("drug", t("drugs.drug"), { ...required, list: names.id });
+  const fields = h("div", { oninput }, name, names, choice("route", t("drugs.route"), routes, route), coverage);
   return fields;
 }
 
@@ -39,10 +38,9 @@ function drugFields({ allergies }, route) {
  */
 function requireUnits({ dose, rate, max_daily }) {
   for (const amount of [dose, rate, max_daily].filter(Boolean).map(String)) {
-    if (!/\p{N}/u.test(amount) || !/\p{L}/u.test(amount))
-      throw new Error(`“${amount}” needs a number and a unit, such as 5 mg`);
+    if (!/\p{N}/u.test(amount) || !/\p{L}/u.test(amount)) throw new Error(t("drugs.needs_unit", { amount }));
   }
-  if (rate && !/\/|\bper\b/.test(String(rate))) throw new Error(`“${rate}” needs a time, such as 100 ml/h`);
+  if (rate && !/\/|\bper\b/.test(String(rate))) throw new Error(t("drugs.needs_time", { rate }));
 }
 
 /**
@@ -50,21 +48,21 @@ function requireUnits({ dose, rate, max_daily }) {
  * @returns {Record<string, Node[]>}
  */
 function shapeFields() {
-  const amount = text("dose", amountLabel, required);
-  const start = moment("start", "From (empty for now)");
-  const end = moment("end", "Until (empty for no end)");
+  const amount = text("dose", t("drugs.amount"), required);
+  const start = moment("start", t("drugs.from"));
+  const end = moment("end", t("drugs.until"));
   return {
     once: [amount, start],
-    scheduled: [amount, number("every_h", "Every how many hours"), start, end],
+    scheduled: [amount, number("every_h", t("drugs.every")), start, end],
     as_needed: [
       amount,
-      text("indication", "Needed for"),
-      number("min_every_h", "At least how many hours apart"),
-      text("max_daily", "Most in 24 hours, with its unit"),
+      text("indication", t("drugs.needed_for")),
+      number("min_every_h", t("drugs.apart")),
+      text("max_daily", t("drugs.max_daily")),
       start,
       end,
     ],
-    infusion: [text("rate", rateLabel, required), text("dose", "In the bag or syringe, with its unit"), start, end],
+    infusion: [text("rate", t("drugs.rate"), required), text("dose", t("drugs.in_bag")), start, end],
   };
 }
 
@@ -72,9 +70,9 @@ function shapeFields() {
 function prepareOrder(body) {
   requireUnits(body);
   const { shape, every_h, min_every_h, start, at, end } = body;
-  if (shape === "scheduled" && !(Number(every_h) > 0)) throw new Error("Say every how many hours");
-  if (shape === "as_needed" && !(Number(min_every_h) > 0)) throw new Error("Say at least how many hours apart");
-  if (end && Number(end) <= Number(start ?? at ?? siteNow())) throw new Error("It would end before it starts");
+  if (shape === "scheduled" && !(Number(every_h) > 0)) throw new Error(t("drugs.say_every"));
+  if (shape === "as_needed" && !(Number(min_every_h) > 0)) throw new Error(t("drugs.say_apart"));
+  if (end && Number(end) <= Number(start ?? at ?? siteNow())) throw new Error(t("drugs.ends_first"));
   return { body };
 }
 
@@ -82,12 +80,12 @@ function prepareOrder(body) {
 export function orderForm(chart) {
   const shapes = shapeFields();
   const ofShape = h("div");
-  const shape = choice("shape", "How is it given?", Object.keys(shapes), { required: true });
+  const shape = choice("shape", t("drugs.shape"), Object.keys(shapes), { required: true });
   shape.addEventListener("input", ({ target }) =>
     fill(ofShape, shapes[/** @type {HTMLInputElement} */ (target).value]),
   );
   const fields = [drugFields(chart, { required: true }), shape, ofShape];
-  return chartForm(chart, { title: "Drug order", kind: "drug_order", fields, prepare: prepareOrder });
+  return chartForm(chart, { title: t("drugs.order_title"), kind: "drug_order", fields, prepare: prepareOrder });
 }
 
 /** @param {Order} order */
@@ -99,9 +97,9 @@ const orderCard = (order) => h("p", { class: "card" }, h("strong", {}, order.tex
  */
 export function stopForm(chart, order) {
   return chartForm(chart, {
-    title: "Stop an order",
+    title: t("drugs.stop_title"),
     kind: "drug_order",
-    fields: [orderCard(order), text("reason", "Why")],
+    fields: [orderCard(order), text("reason", t("form.why"))],
     prepare: (body) => ({ body: { ...body, drug: order.drug, stop: order.id } }),
   });
 }
@@ -113,10 +111,10 @@ export function stopForm(chart, order) {
  */
 function doseFields(chart, order) {
   if (order?.shape === "infusion")
-    return [orderCard(order), text("rate", rateLabel, { value: order.running_rate ?? order.rate })];
-  if (order) return [orderCard(order), text("dose", amountLabel, { value: order.dose })];
-  const extra = chart.orders.length > 0 && tick("extra", "An extra dose, under none of the orders");
-  return [drugFields(chart, { required: false }), text("dose", amountLabel, required), extra];
+    return [orderCard(order), text("rate", t("drugs.rate"), { value: order.running_rate ?? order.rate })];
+  if (order) return [orderCard(order), text("dose", t("drugs.amount"), { value: order.dose })];
+  const extra = chart.orders.length > 0 && tick("extra", t("drugs.extra"));
+  return [drugFields(chart, { required: false }), text("dose", t("drugs.amount"), required), extra];
 }
 
 /**
@@ -129,20 +127,29 @@ export function doseForm(chart, order) {
   /** @param {Body} filled */
   const prepare = ({ outcome, extra, ...body }) => {
     const given = outcome === "given";
-    if (!given && !body.reason) throw new Error("Say why it was not given");
-    if (given && !body.dose && !body.rate) throw new Error("Say how much was given");
-    if (given && body.reason) throw new Error("There is a reason for not giving it, but it is marked as given");
+    if (!given && !body.reason) throw new Error(t("drugs.say_why"));
+    if (given && !body.dose && !body.rate) throw new Error(t("drugs.say_amount"));
+    if (given && body.reason) throw new Error(t("drugs.reason_but_given"));
     const asOrdered = order && (body.dose ?? body.rate) === (body.dose ? order.dose : order.rate);
     if (!asOrdered) requireUnits(body);
     return { body: { ...against, ...body, ...(extra && { order: "none" }), given } };
   };
   const infusion = order?.shape === "infusion";
   /** @param {string} outcome */
-  const say = (outcome) => (infusion ? (outcome === "given" ? "Running" : "Paused") : capital(outcome));
+  const say = (outcome) =>
+    infusion ? (outcome === "given" ? t("drugs.is_running") : t("drugs.is_paused")) : capital(term("outcome", outcome));
   const fields = [
     doseFields(chart, order),
-    choice("outcome", infusion ? "Is it running?" : "Was it given?", ["given", "not_given"], { chosen: "given", say }),
-    text("reason", "If not, why"),
+    choice("outcome", infusion ? t("drugs.ask_running") : t("drugs.ask_given"), ["given", "not_given"], {
+      chosen: "given",
+      say,
+    }),
+    text("reason", t("drugs.if_not")),
   ];
-  return chartForm(chart, { title: infusion ? "Infusion" : "Dose", kind: "drug_dose", fields, prepare });
+  return chartForm(chart, {
+    title: infusion ? t("drugs.infusion") : t("chart.dose"),
+    kind: "drug_dose",
+    fields,
+    prepare,
+  });
 }

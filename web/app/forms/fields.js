@@ -1,5 +1,6 @@
 // The kinds of field that forms are made of, and how they become a record's body.
 import { h } from "../../common/dom.js";
+import { term } from "../../common/messages.js";
 import { capital } from "../words.js";
 /** @import { Attributes } from "../../common/dom.js" */
 /** @import { Body } from "../types.js" */
@@ -13,7 +14,7 @@ export const required = { required: true, pattern: ".*\\S.*" };
  * @param {Attributes} [attributes]
  */
 export const text = (name, label, attributes) =>
-  h("label", {}, label, h("input", { name, autocomplete: "off", maxlength: 200, ...attributes }));
+  h("label", {}, label, h("input", { name, dir: "auto", autocomplete: "off", maxlength: 200, ...attributes }));
 
 /**
  * @param {string} name
@@ -21,7 +22,7 @@ export const text = (name, label, attributes) =>
  * @param {Attributes} [attributes]
  */
 export const prose = (name, label, attributes) =>
-  h("label", {}, label, h("textarea", { name, rows: 4, ...attributes }));
+  h("label", {}, label, h("textarea", { name, dir: "auto", rows: 4, ...attributes }));
 
 /**
  * A browser's own number field drops a decimal comma, and other scripts' digits, as they are typed.
@@ -49,7 +50,7 @@ export const tick = (name, label) => h("label", { class: "tick" }, h("input", { 
  * @param {string[]} values
  * @param {{ required?: boolean, chosen?: string, optional?: boolean, say?: (value: string) => string }} [options]
  */
-export function choice(name, label, values, { required, chosen, optional = !required && !chosen, say = capital } = {}) {
+export function choice(name, label, values, { required, chosen, optional = !required && !chosen, say } = {}) {
   let last = chosen ?? "";
   /** @param {Event} event A second press takes back a slip, such as a blood group that is not known. */
   const onclick = (event) => {
@@ -59,7 +60,7 @@ export function choice(name, label, values, { required, chosen, optional = !requ
   };
   const options = values.map((value) => {
     const radio = h("input", { type: "radio", name, value, required, checked: value === chosen, onclick });
-    return h("label", { "data-value": value }, radio, say(value));
+    return h("label", { "data-value": value }, radio, say ? say(value) : capital(term(name, value)));
   });
   return h("fieldset", { name }, h("legend", {}, label), h("div", {}, options));
 }

@@ -1,5 +1,6 @@
 // What every form does: it checks, warns, and records once however often it is submitted.
 import { fill, h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { current, leave } from "../navigation.js";
 import { patientHeading } from "../parts.js";
@@ -35,7 +36,7 @@ import { interpret } from "./interpret.js";
 
 /** For care that is written up later, or by someone else. */
 const fromPaper = () =>
-  h("details", {}, h("summary", {}, "Done earlier, or by someone else"), moment("at", "When"), text("by", "By whom"));
+  h("details", {}, h("summary", {}, t("form.earlier")), moment("at", t("form.when")), text("by", t("form.by")));
 
 /**
  * Has Enter go on to the next field. A scanner presses it after each code, which would record the form half filled.
@@ -58,7 +59,7 @@ function onkeydown(event) {
 export function formScreen(focus, { title, kind, fields, heading, prepare = (body) => ({ body }) }) {
   const token = crypto.randomUUID();
   const [news, messages] = [h("div", { role: "alert" }), h("div", { role: "alert" })];
-  const submit = h("button", { class: "primary wide" }, "Record");
+  const submit = h("button", { class: "primary wide" }, t("form.record"));
   submit.addEventListener("click", (press) => deliberate(press) || press.preventDefault());
   submit.addEventListener("keydown", (press) => press.repeat && press.preventDefault());
   /** The warnings that are on the screen. */
@@ -85,14 +86,14 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
     warnings.push(...(await call("warnings", { write, now: firstPressed })));
     if (warnings.length > 0 && warnings.join() !== warned) {
       warned = warnings.join();
-      say(warnings, "Record anyway");
+      say(warnings, t("form.record_anyway"));
       return steady();
     }
     // Whoever has gone back meanwhile has been told that it is not recorded, and may have thrown it away.
-    if (current() !== screen) throw new Error("this is not recorded yet");
+    if (current() !== screen) throw new Error(t("form.not_yet"));
     screen.unrecorded = undefined; // the engine cannot take a write back
     await record(write, first).catch((error) => {
-      if (current() !== screen) window.alert(`${title} was NOT recorded. ${reason(error)}`);
+      if (current() !== screen) window.alert(t("form.failed", { title, reason: reason(error) }));
       throw error;
     });
     form.inert = true;
@@ -105,17 +106,17 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
     if (answers.inert) return;
     answers.inert = true;
     const { unrecorded } = screen;
-    screen.unrecorded ??= "This is not recorded yet.";
+    screen.unrecorded ??= t("form.not_yet");
     await attempt().catch((error) => {
       warned = "";
-      say([reason(error)], "Record");
+      say([reason(error)], t("form.record"));
     });
     screen.unrecorded = unrecorded;
     answers.inert = false;
   };
   const oninput = () => {
     warned = "";
-    say([], "Record");
+    say([], t("form.record"));
   };
   const footer = h("footer", {}, news, messages, submit);
   const answers = h("div", { onkeydown }, ...fields, fromPaper());
@@ -126,7 +127,8 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
     title,
     focus,
     draw: () => [heading, form],
-    hear: (lines) => news.append(...lines.map((line) => h("p", { class: "lacks caution" }, `Just in: ${line}`))),
+    hear: (lines) =>
+      news.append(...lines.map((line) => h("p", { class: "lacks caution" }, t("form.just_in", { record: line })))),
   };
   return screen;
 }
@@ -145,8 +147,8 @@ const careKinds = ["triage", "vitals", "drug_order", "drug_dose", "transfusion",
 function stayQuestion({ discharged, stay }, kind) {
   if (!discharged || discharged === "died" || !stay || !careKinds.includes(kind)) return [];
   /** @param {string} answer */
-  const say = (answer) => (answer === "new" ? "New arrival" : "Last stay's paperwork");
-  return choice("stay", "This patient was discharged. Which is this?", ["new", stay], { required: true, say });
+  const say = (answer) => (answer === "new" ? t("stays.new") : t("stays.paperwork"));
+  return choice("stay", t("stays.which"), ["new", stay], { required: true, say });
 }
 
 /**

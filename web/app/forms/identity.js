@@ -1,5 +1,6 @@
 // Forms for who a patient is, and where.
 import { h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { current, open } from "../navigation.js";
 import { chartScreen } from "../screens/chart.js";
@@ -11,14 +12,15 @@ import { reportTicks } from "./ticks.js";
 
 /** @param {Partial<Summary>} known */
 const personalFields = (known) => [
-  choice("sex", "Sex", ["female", "male", "unknown"], { chosen: known.sex, optional: true }),
-  text("age", "Age", { value: known.age }),
-  text("complaint", "Complaint", { value: known.complaint }),
-  choice("blood_group", "Blood group, if known", groups, { chosen: known.blood_group, optional: true }),
+  choice("sex", t("register.sex"), ["female", "male", "unknown"], { chosen: known.sex, optional: true }),
+  text("age", t("register.age"), { value: known.age }),
+  text("complaint", t("register.complaint"), { value: known.complaint }),
+  choice("blood_group", t("register.blood_group"), groups, { chosen: known.blood_group, optional: true }),
 ];
 
 /** @param {Summary["place"]} place */
-const placeFields = ({ ward }) => pair(text("ward", "Ward", { value: ward }), text("bed", "Bed"));
+const placeFields = ({ ward }) =>
+  pair(text("ward", t("register.ward"), { value: ward }), text("bed", t("register.bed")));
 
 /** @param {string} wristband */
 export async function wearer(wristband) {
@@ -34,9 +36,7 @@ async function wardWarnings({ ward }) {
   if (!ward) return [];
   const { staffed, wards } = await call("checkWard", String(ward));
   if (staffed || wards.length === 0) return [];
-  return [
-    `No phone belongs to “${ward}”. The wards are: ${wards.join(", ")}. The patient will keep their present board and bed.`,
-  ];
+  return [t("register.unstaffed", { ward, wards })];
 }
 
 /**
@@ -44,13 +44,10 @@ async function wardWarnings({ ward }) {
  */
 async function takenWarning(key) {
   const chart = await call("chart", { key, lines: 0 });
-  const who = dotted(nameOf(chart), chart.sex, chart.age && `age ${chart.age}`);
-  const returns =
-    chart.discharged === "died"
-      ? "This does not admit them: if they are alive, correct the death"
-      : "This admits them again. For the last stay's paperwork, open their chart";
-  const effect = chart.discharged ? `(discharged: ${chart.discharged}). ${returns}` : "and is in use";
-  return `${key} already belongs to ${who} ${effect}. For anyone else, use another wristband.`;
+  const who = dotted(nameOf(chart), term("sex", chart.sex), chart.age && t("patient.age", { age: chart.age }));
+  if (!chart.discharged) return t("register.taken", { wristband: key, who });
+  const values = { wristband: key, who, outcome: term("outcome", chart.discharged) };
+  return t(chart.discharged === "died" ? "register.taken_by_dead" : "register.taken_by_discharged", values);
 }
 
 /**
@@ -66,13 +63,18 @@ export function registerForm(ward, wristband) {
     return { entity: patient(key), body: { ...body, admit: true }, warnings, next: chartScreen(key) };
   };
   const fields = [
-    text("wristband", "Wristband", { ...required, value: wristband, maxlength: 60, autocapitalize: "characters" }),
-    text("name", "Name", { autocapitalize: "words" }),
+    text("wristband", t("register.wristband"), {
+      ...required,
+      value: wristband,
+      maxlength: 60,
+      autocapitalize: "characters",
+    }),
+    text("name", t("register.name"), { autocapitalize: "words" }),
     placeFields({ ward }),
     personalFields({}),
     reportTicks("register"),
   ];
-  return formScreen(patient(""), { title: "Register", kind: "register", fields, prepare });
+  return formScreen(patient(""), { title: t("register.title"), kind: "register", fields, prepare });
 }
 
 /**
@@ -86,8 +88,8 @@ export async function registerUnknown(ward) {
   const heading = h(
     "div",
     { class: "heading" },
-    h("p", {}, "Write this on the wristband, and call them by it:"),
-    h("strong", { class: "name" }, `“${alias}”`, h("br"), key),
+    h("p", {}, t("register.write_alias")),
+    h("strong", { class: "name" }, t("patient.alias", { alias }), h("br"), key),
   );
   const fields = [placeFields({ ward }), personalFields({}), reportTicks("register")];
   /** @param {Body} body */
@@ -96,8 +98,8 @@ export async function registerUnknown(ward) {
     warnings: await wardWarnings(body),
     next: chartScreen(key),
   });
-  const screen = formScreen(patient(key), { title: "Unknown patient", kind: "register", heading, fields, prepare });
-  screen.unrecorded = `“${alias}”, ${key}, is not registered. If that is on a wristband, go back and record it.`;
+  const screen = formScreen(patient(key), { title: t("register.unknown"), kind: "register", heading, fields, prepare });
+  screen.unrecorded = t("register.alias_unrecorded", { alias, wristband: key });
   return open(screen);
 }
 
@@ -106,10 +108,10 @@ const details = /** @type {const} */ (["name", "sex", "age", "complaint", "blood
 /** @param {Chart} chart */
 export function detailsForm(chart) {
   // Details differ in no known order, and recording the right ones settles that, though they are those that are shown.
-  const inDoubt = chart.alerts.some((alert) => alert.kind === "order" && alert.remedy?.includes("Details"));
+  const inDoubt = chart.alerts.some((alert) => alert.kind === "order" && alert.remedy?.includes(t("chart.details")));
   const fields = [
-    text("name", "Name", { value: chart.name, autocapitalize: "words" }),
-    inDoubt && chart.alias ? text("alias", "Alias", { ...required, value: chart.alias }) : [],
+    text("name", t("register.name"), { value: chart.name, autocapitalize: "words" }),
+    inDoubt && chart.alias ? text("alias", t("register.alias"), { ...required, value: chart.alias }) : [],
     personalFields(chart),
     reportTicks("register", chart.report_items),
   ];
@@ -129,29 +131,29 @@ export function detailsForm(chart) {
     const clear = details.filter(
       (field) => (hadValue.has(field) || confirmed.includes(field)) && filled[field] === undefined,
     );
-    if (changes.length + clear.length === 0) throw new Error("Nothing has been changed");
+    if (changes.length + clear.length === 0) throw new Error(t("register.unchanged"));
     return { body: { ...Object.fromEntries(changes), ...(clear.length > 0 && { clear }) } };
   };
-  return chartForm(chart, { title: "Details", kind: "register", fields, prepare });
+  return chartForm(chart, { title: t("chart.details"), kind: "register", fields, prepare });
 }
 
 /** @param {Chart} chart */
 export function moveForm(chart) {
   /** @param {Body} body */
   const prepare = async (body) => {
-    if (!body.ward && !body.bed) throw new Error("Give a ward or a bed");
+    if (!body.ward && !body.bed) throw new Error(t("register.needs_place"));
     return { body, warnings: body.ward === chart.place.ward ? [] : await wardWarnings(body) };
   };
-  return chartForm(chart, { title: "Move", kind: "move", fields: [placeFields(chart.place)], prepare });
+  return chartForm(chart, { title: t("chart.move"), kind: "move", fields: [placeFields(chart.place)], prepare });
 }
 
 /** @param {Chart} chart */
 export function dischargeForm(chart) {
   const fields = [
-    choice("outcome", "Outcome", ["home", "transferred", "left", "died"], { required: true }),
-    text("to", "Where to"),
-    text("note", "Note"),
+    choice("outcome", t("register.outcome"), ["home", "transferred", "left", "died"], { required: true }),
+    text("to", t("register.where_to")),
+    text("note", t("chart.note")),
     reportTicks("discharge"),
   ];
-  return chartForm(chart, { title: "Discharge", kind: "discharge", fields });
+  return chartForm(chart, { title: t("chart.discharge"), kind: "discharge", fields });
 }

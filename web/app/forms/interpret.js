@@ -1,4 +1,5 @@
 // Turns the numbers and times that were typed into those that were meant. The engine reads them, as it does the API's.
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { siteNow, when } from "../time.js";
 import { reason } from "../words.js";
@@ -18,11 +19,11 @@ async function readTime(field) {
   const answer = Number(asked?.querySelector(/** @type {"input"} */ (":checked"))?.value);
   if (possible.includes(answer)) return answer;
   asked?.remove();
-  const question = choice(name, "Which time?", possible.map(String), { say: (moment) => when(Number(moment)) });
+  const question = choice(name, t("form.which_time"), possible.map(String), { say: (moment) => when(Number(moment)) });
   question.classList.add("aside");
   field.parentElement?.after(question);
   question.scrollIntoView({ block: "center" });
-  throw new Error("the clocks show that time twice. Choose which is meant");
+  throw new Error(t("form.time_twice"));
 }
 
 /**
@@ -37,7 +38,9 @@ export async function interpret(form) {
     try {
       body[field.name] = await (field.type === "text" ? call("readNumber", field.value) : readTime(field));
     } catch (error) {
-      throw new Error(`${field.parentElement?.textContent}: ${reason(error)}`, { cause: error });
+      throw new Error(t("form.field_error", { field: field.parentElement?.textContent, reason: reason(error) }), {
+        cause: error,
+      });
     }
   }
   return body;

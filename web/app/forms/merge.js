@@ -1,9 +1,10 @@
 // Joins the charts of a patient who was registered twice. Both are shown before anything is written.
 import { fill, h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { current, leave } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
-import { count, dotted, reason } from "../words.js";
+import { dotted, reason } from "../words.js";
 import { read, required, text } from "./fields.js";
 import { formScreen, patient } from "./form.js";
 import { wearer } from "./identity.js";
@@ -18,7 +19,7 @@ import { splitForm } from "./split.js";
 const side = (title, chart) => [
   h("h2", {}, title),
   patientHeading(chart),
-  h("small", {}, dotted(chart.complaint, count(chart.records, "record"))),
+  h("small", {}, dotted(chart.complaint, t("list.records", { n: chart.records }))),
   !chart.complete && h("p", { class: "lacks caution" }, chart.lacks),
 ];
 
@@ -31,15 +32,16 @@ function differences(a, b) {
   /** @type {Record<string, (chart: Chart) => string | undefined>} */
   const facts = {
     name: ({ name }) => name,
-    sex: ({ sex }) => (sex === "unknown" ? "" : sex),
+    sex: ({ sex }) => (sex === "unknown" ? "" : term("sex", sex)),
     age: ({ age }) => age,
-    "blood group": ({ blood_group }) => blood_group,
-    triage: ({ triage }) => triage.category,
-    place: ({ discharged, place }) => (discharged ? `discharged: ${discharged}` : place.ward),
+    blood_group: ({ blood_group }) => blood_group,
+    triage: ({ triage }) => term("category", triage.category),
+    place: ({ discharged, place }) =>
+      discharged ? t("merge.discharged", { outcome: term("outcome", discharged) }) : place.ward,
   };
   return Object.entries(facts)
     .filter(([, of]) => of(a) && of(b) && of(a) !== of(b))
-    .map(([fact, of]) => `${fact} (${of(a)}; ${of(b)})`);
+    .map(([fact, of]) => t(`merge.differs.${fact}`, { first: of(a), second: of(b) }));
 }
 
 /** How long the server is given to send a chart, in milliseconds. */
@@ -62,29 +64,27 @@ async function fetched(key) {
  * @param {Chart} stays
  */
 function confirmForm(duplicate, stays) {
-  const staying = h("div", {}, ...side("The chart that stays", stays));
+  const staying = h("div", {}, ...side(t("merge.stays"), stays));
   /** @param {Body} body */
   const prepare = async (body) => {
     const now = await call("chart", { key: stays.key, lines: 0 });
-    fill(staying, ...side("The chart that stays", now));
+    fill(staying, ...side(t("merge.stays"), now));
     const into = now.key;
     const differing = differences(duplicate, now);
     const warnings = [];
-    if (!stays.complete && now.records > stays.records)
-      warnings.push("More of the chart that stays has come. Read it.");
-    if (differing.length > 0)
-      warnings.push(`They differ in ${differing.join(", ")}. Be sure that they are one person.`);
+    if (!stays.complete && now.records > stays.records) warnings.push(t("merge.more_came"));
+    if (differing.length > 0) warnings.push(t("merge.differ", { facts: differing }));
     return { body: { ...body, into }, also: [patient(into)], warnings };
   };
   const fields = [
-    ...side("This chart", duplicate),
+    ...side(t("merge.this"), duplicate),
     staying,
-    h("p", {}, "These will share one chart, and both wristbands will open it. To undo that, correct the merge."),
-    text("reason", "How you know"),
+    h("p", {}, t("merge.hint")),
+    text("reason", t("merge.how_known")),
   ];
   // It joins the two wristbands that staff chose, so that undoing an earlier merge of either does not part them.
   return formScreen(patient(duplicate.key), {
-    title: "Merge",
+    title: t("chart.merge"),
     kind: "merge",
     fields,
     prepare,
@@ -101,8 +101,8 @@ export function mergeForm(chart) {
   async function compare() {
     const typed = String(read(form).into);
     const other = await wearer(typed);
-    if (!other) throw new Error(`This phone knows no wristband ${typed}. Open it under Find first`);
-    if (chart.keys.includes(other.key)) throw new Error(`${other.key} is this chart already`);
+    if (!other) throw new Error(t("merge.unknown", { wristband: typed }));
+    if (chart.keys.includes(other.key)) throw new Error(t("merge.same", { wristband: other.key }));
     const stays = await fetched(other.key);
     if (current() === screen) await leave(confirmForm(chart, stays));
   }
@@ -114,12 +114,12 @@ export function mergeForm(chart) {
   const form = h(
     "form",
     { onsubmit },
-    h("p", {}, "For a patient who was registered twice."),
-    text("into", "The wristband that stays", { ...required, autocapitalize: "characters" }),
+    h("p", {}, t("merge.purpose")),
+    text("into", t("merge.into"), { ...required, autocapitalize: "characters" }),
     problem,
-    h("button", { class: "primary wide" }, "Compare"),
+    h("button", { class: "primary wide" }, t("merge.compare")),
   );
-  const split = button("Two people on this chart? Split it", async () => leave(await splitForm(chart)), "wide");
-  const screen = { title: "Merge", draw: () => [patientHeading(chart), form, split] };
+  const split = button(t("merge.split_instead"), async () => leave(await splitForm(chart)), "wide");
+  const screen = { title: t("chart.merge"), draw: () => [patientHeading(chart), form, split] };
   return screen;
 }

@@ -1,5 +1,6 @@
 // Takes a wound photo, and shrinks it on the phone.
 import { fill, h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { reason } from "../words.js";
 import { text } from "./fields.js";
@@ -18,7 +19,7 @@ const longestSide = 1600;
  */
 async function shrink(file) {
   const picture = await createImageBitmap(file).catch(() => {
-    throw new Error("that is not a picture that this phone can read");
+    throw new Error(t("photo.unreadable"));
   });
   for (let scale = Math.min(1, longestSide / Math.max(picture.width, picture.height)); ; scale *= 0.8) {
     const canvas = h("canvas", { width: Math.ceil(picture.width * scale), height: Math.ceil(picture.height * scale) });
@@ -47,9 +48,9 @@ export function photoForm(chart) {
     const picture = shrinking.then((url) => ({ key: crypto.randomUUID(), jpeg: url.slice(url.indexOf(",") + 1) }));
     taken = picture;
     camera.value = ""; // the file's name is no part of the record
-    fill(preview, "Shrinking…");
+    fill(preview, t("photo.shrinking"));
     const shown = await picture.then(
-      async () => h("img", { src: await shrinking, alt: "The photo" }),
+      async () => h("img", { src: await shrinking, alt: t("photo.preview") }),
       (error) => h("p", { class: "problem" }, reason(error)),
     );
     if (taken === picture) fill(preview, shown); // a later one may have been quicker
@@ -57,7 +58,7 @@ export function photoForm(chart) {
 
   /** @param {Body} body */
   const prepare = async (body) => {
-    if (!taken) throw new Error("Take a photo first");
+    if (!taken) throw new Error(t("photo.take_first"));
     const { key, jpeg } = await taken;
     // The picture is written first, so that no chart names one that was never kept.
     const first = () =>
@@ -66,6 +67,6 @@ export function photoForm(chart) {
   };
 
   const camera = h("input", { type: "file", accept: "image/*", capture: "environment", onchange });
-  const fields = [h("label", { class: "shutter" }, "Take a photo", camera), preview, text("text", "What it shows")];
-  return chartForm(chart, { title: "Photo", kind: "photo", fields, prepare });
+  const fields = [h("label", { class: "shutter" }, t("photo.take"), camera), preview, text("text", t("photo.shows"))];
+  return chartForm(chart, { title: t("chart.photo"), kind: "photo", fields, prepare });
 }

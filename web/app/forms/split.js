@@ -1,5 +1,6 @@
 // Forms for a chart that has more than one person's records.
 import { h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { dotted, wardName, when } from "../words.js";
 import { choice, required, text } from "./fields.js";
@@ -10,14 +11,18 @@ import { wearer } from "./identity.js";
 /** These only say something of other records, and go where those go. */
 const unmovable = ["merge", "split", "correction", "acknowledge"];
 
-const notTheirs = "If that was somebody else, go back and correct that registration.";
-
 /** A write names at most 32 charts, two of which are the patients'. */
 const mostUnits = 30;
 
 /** @param {Rival} rival */
 export const rivalText = ({ name, sex, age, born, place }) =>
-  dotted(name || "Name not known", sex, age && `age ${age}`, born && `born ${born}`, wardName(place.ward));
+  dotted(
+    name || t("patient.no_name"),
+    term("sex", sex),
+    age && t("patient.age", { age }),
+    born && t("patient.born", { date: born }),
+    wardName(place.ward),
+  );
 
 /**
  * All of a chart's records that could be another patient's, newest first.
@@ -56,7 +61,7 @@ function draft(lines, filled, into) {
   const ticked = lines.filter(({ id }) => filled[id]);
   const named = ticked.flatMap(({ entities }) => entities.filter(({ type }) => type === "blood_unit"));
   const units = [...new Map(named.map((unit) => [unit.key, unit])).values()];
-  if (units.length > mostUnits) throw new Error(`Move at most ${mostUnits} transfusions at a time`);
+  if (units.length > mostUnits) throw new Error(t("split.too_many", { n: mostUnits }));
   const { reason, at, by } = filled;
   return { body: { into, records: ticked.map(({ id }) => id), reason, at, by }, also: [patient(into), ...units] };
 }
@@ -67,7 +72,7 @@ function draft(lines, filled, into) {
  * @param {HTMLElement} list
  */
 function rivalChoice(rivals, list) {
-  const field = choice("rival", "Who gets the new wristband", Object.keys(rivals), {
+  const field = choice("rival", t("split.who"), Object.keys(rivals), {
     say: (index) => rivalText(/** @type {Rival} */ (rivals[Number(index)])),
   });
   field.addEventListener("change", ({ target }) => {
@@ -87,22 +92,20 @@ export async function splitForm(chart) {
   /** @param {Body} filled */
   const prepare = async (filled) => {
     const taken = await wearer(String(filled.into));
-    if (taken && chart.keys.includes(taken.key)) throw new Error(`${taken.key} is this chart. Give another wristband`);
+    if (taken && chart.keys.includes(taken.key)) throw new Error(t("split.same", { wristband: taken.key }));
     const write = draft(lines, filled, taken?.key ?? String(filled.into));
-    if (write.body.records.length === 0) throw new Error("Tick the records to move");
-    const warnings = taken && [
-      `${taken.key} belongs to ${taken.name || "a patient"}. The records will go to their chart.`,
-    ];
+    if (write.body.records.length === 0) throw new Error(t("split.tick"));
+    const warnings = taken && [t("split.taken", { wristband: taken.key, name: taken.name || t("patient.someone") })];
     return { ...write, warnings };
   };
   const fields = [
     chart.rivals && rivalChoice(chart.rivals, list),
-    text("into", "Their new wristband", { ...required, maxlength: 60, autocapitalize: "characters" }),
-    h("p", {}, "Check each record. Those that are ticked move to the new wristband, and the rest stay."),
+    text("into", t("split.into"), { ...required, maxlength: 60, autocapitalize: "characters" }),
+    h("p", {}, t("split.hint")),
     list,
-    text("reason", "How you know"),
+    text("reason", t("merge.how_known")),
   ];
-  return chartForm(chart, { title: "Split", kind: "split", fields, prepare });
+  return chartForm(chart, { title: t("split.title"), kind: "split", fields, prepare });
 }
 
 /**
@@ -114,11 +117,11 @@ export async function sortForm(chart, { other, records }) {
   const lines = (await movable(chart)).filter(({ id }) => records.includes(id));
   const name = (await wearer(other))?.name;
   const fields = [
-    h("p", {}, `Tick the records that belong to ${name ? `${name} (${other})` : other}. The rest stay here.`),
+    h("p", {}, t("split.sort_hint", { who: name ? t("patient.named", { name, wristband: other }) : other })),
     checklist(lines),
   ];
   return chartForm(chart, {
-    title: "Sort records",
+    title: t("split.sort_title"),
     kind: "split",
     fields,
     prepare: (filled) => draft(lines, filled, other),
@@ -142,16 +145,12 @@ export function onePersonForm(chart, rivals) {
     const place = !chart.discharged && right.place.ward && right.place; // a ward would admit them again
     const warnings = rivals
       .filter(({ blood_group }) => blood_group && !right.blood_group)
-      .map((other) => `Group ${other.blood_group} was given for ${rivalText(other)}. ${notTheirs}`);
+      .map((other) => t("split.group_given", { group: other.blood_group, who: rivalText(other) }));
     return { body: { ...body, ...given, ...place, ...(disputed.length > 0 && { clear: disputed }) }, warnings };
   };
   const fields = [
-    h(
-      "p",
-      {},
-      "Only if you have seen that one person wears this wristband. A blood group that is in dispute stays so.",
-    ),
-    choice("rival", "Which is right", Object.keys(rivals), { required: true, say: (index) => rivalText(rival(index)) }),
+    h("p", {}, t("split.one_hint")),
+    choice("rival", t("split.which"), Object.keys(rivals), { required: true, say: (index) => rivalText(rival(index)) }),
   ];
-  return chartForm(chart, { title: "One person", kind: "register", fields, prepare });
+  return chartForm(chart, { title: t("split.one_title"), kind: "register", fields, prepare });
 }

@@ -1,5 +1,6 @@
 // The ticks that a form has for the daily report. The site's table says which they are.
 import { fill, h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 /** @import { ReportItem } from "../types.js" */
 
@@ -35,5 +36,5 @@ export function reportTicks(kind, ticked = []) {
     fill(groups, fieldsets);
   });
   const open = kind !== "register" || ticked.length > 0;
-  return h("details", { class: "aside ticks", open }, h("summary", {}, "For the daily report"), groups);
+  return h("details", { class: "aside ticks", open }, h("summary", {}, t("form.daily_report")), groups);
 }

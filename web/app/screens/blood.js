@@ -1,5 +1,6 @@
 // The blood that is in stock or on its way to a patient, and one unit's chart.
 import { fill, h } from "../../common/dom.js";
+import { joined, t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { discardForm, handoverForm, receiveForm, returnForm } from "../forms/blood.js";
 import { required, text } from "../forms/fields.js";
@@ -7,7 +8,7 @@ import { listStanding } from "../lacks.js";
 import { open } from "../navigation.js";
 import { button, empty, section } from "../parts.js";
 import { siteNow } from "../time.js";
-import { capital, count, dotted, fates, reason, when } from "../words.js";
+import { capital, dotted, reason, when } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { caveats, history, linesAtATime } from "./history.js";
 /** @import { Screen } from "../navigation.js" */
@@ -15,13 +16,13 @@ import { caveats, history, linesAtATime } from "./history.js";
 
 /** @param {Unit} unit */
 function expiry({ expires, unread_expires }) {
-  if (unread_expires) return `MAY HAVE EXPIRED: “${unread_expires}” was not understood`;
-  if (!expires) return "expiry not known";
-  return expires < siteNow() ? "EXPIRED" : `expires ${when(expires)}`;
+  if (unread_expires) return t("blood.unread_expiry", { text: unread_expires });
+  if (!expires) return t("blood.no_expiry");
+  return expires < siteNow() ? t("blood.expired") : t("blood.expires", { time: when(expires) });
 }
 
 /** @param {Match} patient */
-const recipient = ({ key, name }) => (name ? `${name} (${key})` : key);
+const recipient = ({ key, name }) => (name ? t("patient.named", { name, wristband: key }) : key);
 
 /** @param {Unit} unit */
 const inUse = ({ fate }) => fate === "in_stock" || fate === "out";
@@ -29,9 +30,17 @@ const inUse = ({ fate }) => fate === "in_stock" || fate === "out";
 /** @param {Unit} unit */
 function whereabouts(unit) {
   const { fate, holder, out_since } = unit;
-  if (fate === "transfused") return `Given to ${unit.recipients.map(recipient).join(" and ") || "a patient"}`;
-  if (fate === "discarded") return fates[fate];
-  return dotted(fates[fate], holder, fate === "out" && out_since && `since ${when(out_since)}`, expiry(unit));
+  if (fate === "transfused")
+    return t("blood.given_to", {
+      who: joined(` ${t("list.and")} `, unit.recipients.map(recipient)) || t("patient.someone"),
+    });
+  if (fate === "discarded") return t(`blood.fate.${fate}`);
+  return dotted(
+    t(`blood.fate.${fate}`),
+    holder,
+    fate === "out" && out_since && t("blood.since", { time: when(out_since) }),
+    expiry(unit),
+  );
 }
 
 /** @param {Unit} unit */
@@ -41,7 +50,7 @@ function label(unit) {
     h(
       "span",
       {},
-      h("strong", {}, capital(unit.product ?? "blood")),
+      h("strong", {}, capital(term("product", unit.product ?? "blood"))),
       h("small", {}, unit.same_as ?? unit.key),
       h("small", { class: unit.fate === "out" && "caution" }, whereabouts(unit)),
       inUse(unit) && unit.cautions.map((caution) => h("small", { class: "danger" }, caution)),
@@ -58,7 +67,7 @@ export const unitRow = (unit) => button(label(unit), () => open(unitScreen(unit.
  */
 function lookUpScreen() {
   const results = h("div", { role: "status" });
-  const field = text("number", "Donation number, or the bag's own number", {
+  const field = text("number", t("blood.any_number"), {
     ...required,
     autocapitalize: "characters",
   });
@@ -70,7 +79,7 @@ function lookUpScreen() {
       results,
       warnings.map((warning) => h("p", { class: "lacks caution" }, warning)),
       units.map(unitRow),
-      units.length === 0 && empty("This phone knows no unit with that number."),
+      units.length === 0 && empty(t("blood.not_found")),
     );
   }
   const lookUp = () => search().catch((error) => fill(results, h("p", { class: "problem" }, reason(error))));
@@ -79,12 +88,12 @@ function lookUpScreen() {
     event.preventDefault();
     return lookUp();
   };
-  const form = h("form", { onsubmit }, field, h("button", { class: "primary wide" }, "Find"));
+  const form = h("form", { onsubmit }, field, h("button", { class: "primary wide" }, t("tabs.find")));
   const draw = async () => {
     if (input.value) await lookUp(); // what was found before may have been used since
     return [form, results];
   };
-  return { title: "Find a unit", draw };
+  return { title: t("blood.find"), draw };
 }
 
 /** @returns {Screen} */
@@ -96,16 +105,16 @@ export function bloodScreen() {
       h(
         "div",
         { class: "grid" },
-        button("Receive", () => open(receiveForm()), "primary"),
-        button("Find a unit", () => open(lookUpScreen())),
+        button(t("blood.receive"), () => open(receiveForm()), "primary"),
+        button(t("blood.find"), () => open(lookUpScreen())),
       ),
-      h("h2", {}, count(units.length, "unit")),
+      h("h2", {}, t("blood.units", { n: units.length })),
       notice,
       ...units.map(unitRow),
-      empty("To transfuse, open the patient's chart."),
+      empty(t("blood.how_to_transfuse")),
     ];
   };
-  return { title: "Blood", live: true, draw };
+  return { title: t("tabs.blood"), live: true, draw };
 }
 
 /**
@@ -122,16 +131,16 @@ export function unitScreen(key) {
       h(
         "div",
         { class: "grid three" },
-        button("Hand over", () => open(handoverForm(unit))),
-        button("Return", () => open(returnForm(unit))),
-        button("Discard", () => open(discardForm(unit))),
+        button(t("blood.hand_over"), () => open(handoverForm(unit))),
+        button(t("blood.return"), () => open(returnForm(unit))),
+        button(t("blood.discard"), () => open(discardForm(unit))),
       ),
       section(
-        "Given to",
+        t("blood.recipients"),
         unit.recipients.map((patient) => button(recipient(patient), () => open(chartScreen(patient.key)), "row")),
       ),
       ...history(unit, query),
     ];
   };
-  return { title: "Blood unit", live: true, draw };
+  return { title: t("blood.unit"), live: true, draw };
 }

@@ -1,11 +1,12 @@
 // The ward board: everyone in the ward, most urgent first.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm, registerUnknown } from "../forms/identity.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
 import { bedOf, button, empty, section, substances, triageTag } from "../parts.js";
-import { count, dotted, nameOf, wardName } from "../words.js";
+import { dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { dosesToSort, dueLines } from "./drugs.js";
 import { toSortCards } from "./stays.js";
@@ -15,14 +16,6 @@ import { toSortCards } from "./stays.js";
 const rowsAtATime = 40;
 /** More would push the most urgent patients off the screen. */
 const sortedAtATime = 2;
-
-/** @type {Record<string, string>} */
-const hazardNames = {
-  allergy: "a drug matches an allergy",
-  mismatch: "blood of the wrong group was given",
-  unfit: "unfit blood was given",
-  unit: "a unit is recorded in another patient too",
-};
 
 /**
  * @param {Row} patient
@@ -38,13 +31,14 @@ function row(patient, ward) {
       {},
       h("strong", {}, nameOf(patient)),
       h("small", {}, dotted(bedOf(patient, ward), patient.key, patient.complaint)),
-      patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
+      patient.allergies.length > 0 &&
+        h("small", { class: "danger" }, t("patient.allergic", { substances: substances(patient) })),
       dueLines(patient),
-      patient.hazards?.map((kind) => h("small", { class: "danger" }, `Hazard: ${hazardNames[kind] ?? kind}`)),
-      patient.to_sort && patient.discharged && h("small", { class: "caution" }, "Discharged, and may be back"),
-      patient.shares_bed && h("small", { class: "caution" }, "Another patient is recorded in this bed"),
-      patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
-      patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
+      patient.hazards?.map((kind) => h("small", { class: "danger" }, t(`board.hazard.${kind}`))),
+      patient.to_sort && patient.discharged && h("small", { class: "caution" }, t("board.maybe_back")),
+      patient.shares_bed && h("small", { class: "caution" }, t("board.shares_bed")),
+      patient.missing > 0 && h("small", { class: "caution" }, t("board.missing", { n: patient.missing })),
+      patient.open_alerts > 0 && h("small", { class: "caution" }, t("board.alerts", { n: patient.open_alerts })),
     ),
   );
 }
@@ -70,17 +64,17 @@ export function boardScreen(ward) {
       h(
         "div",
         { class: "grid" },
-        button("Register", () => open(registerForm(ward)), "primary"),
-        button("Unknown patient", () => registerUnknown(ward)),
+        button(t("register.title"), () => open(registerForm(ward)), "primary"),
+        button(t("register.unknown"), () => registerUnknown(ward)),
       ),
-      section("To sort", toSort.slice(0, sortedAtATime)),
-      toSort.length > sortedAtATime && empty(`${toSort.length - sortedAtATime} more to sort follow these.`),
-      h("h2", {}, count(patients.length, "patient")),
+      section(t("board.to_sort"), toSort.slice(0, sortedAtATime)),
+      toSort.length > sortedAtATime && empty(t("board.more_to_sort", { n: toSort.length - sortedAtATime })),
+      h("h2", {}, t("board.patients", { n: patients.length })),
       notice,
       ...patients.slice(0, shown).map((patient) => row(patient, ward)),
-      patients.length === 0 && nothing("Nobody is on this board."),
-      patients.length > shown && button(`Show more (${patients.length - shown} left)`, showMore, "wide"),
+      patients.length === 0 && nothing(t("board.nobody")),
+      patients.length > shown && button(t("board.show_more", { n: patients.length - shown }), showMore, "wide"),
     ];
   };
-  return { title: wardName(ward) || "All wards", live: true, draw };
+  return { title: wardName(ward) || t("board.all_wards"), live: true, draw };
 }

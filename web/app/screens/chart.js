@@ -1,5 +1,6 @@
 // A patient's chart.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { transfusionForm } from "../forms/blood.js";
 import { allergyForm, noteForm, surgeryForm, triageForm, vitalsForm } from "../forms/care.js";
@@ -19,22 +20,22 @@ import { stayLines } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart } from "../types.js" */
 
-/** @returns {Record<string, (chart: Chart) => Screen>} */
+/** The chart's buttons, by the end of their label's key. @returns {Record<string, (chart: Chart) => Screen>} */
 const actions = () => ({
-  Triage: triageForm,
-  Vitals: vitalsForm,
-  Dose: doseForm,
-  Order: orderForm,
-  Allergy: allergyForm,
-  Transfuse: transfusionForm,
-  Surgery: surgeryForm,
-  Note: noteForm,
-  Photo: photoForm,
-  Move: moveForm,
-  Discharge: dischargeForm,
-  Details: detailsForm,
-  Merge: mergeForm,
-  Summary: (chart) => paperScreen(chart.key),
+  triage: triageForm,
+  vitals: vitalsForm,
+  dose: doseForm,
+  order: orderForm,
+  allergy: allergyForm,
+  transfuse: transfusionForm,
+  surgery: surgeryForm,
+  note: noteForm,
+  photo: photoForm,
+  move: moveForm,
+  discharge: dischargeForm,
+  details: detailsForm,
+  merge: mergeForm,
+  summary: (chart) => paperScreen(chart.key),
 });
 
 /**
@@ -52,13 +53,15 @@ export function chartScreen(key) {
     const chart = await call("chart", query);
     if (chart.records === 0 && !meant) return unknownWristband(chart, openAnyway);
     const { keys, complaint } = chart;
-    const buttons = Object.entries(actions()).map(([label, form]) => button(label, () => open(form(chart))));
+    const buttons = Object.entries(actions()).map(([name, form]) =>
+      button(t(`chart.${name}`), () => open(form(chart))),
+    );
     return [
       patientHeading(chart),
       ...identityDoubts(chart),
       ...stayLines(chart),
       ...caveats(chart),
-      keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
+      keys.length > 1 && h("p", {}, t("chart.wristbands", { wristbands: keys })),
       complaint && h("p", {}, complaint),
       chart.signs.length > 0 && h("p", {}, vitalsText(chart)),
       drugSection(chart),
@@ -67,5 +70,5 @@ export function chartScreen(key) {
       ...history(chart, query),
     ];
   };
-  return { title: "Chart", live: true, draw };
+  return { title: t("chart.title"), live: true, draw };
 }

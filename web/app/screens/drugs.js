@@ -1,5 +1,6 @@
 // A patient's drugs: on their chart, on their row of the board, and on paper.
 import { h } from "../../common/dom.js";
+import { say, t } from "../../common/messages.js";
 import { orderCautions, orderTimes } from "../drug-words.js";
 import { doseForm, stopForm } from "../forms/drugs.js";
 import { open, refresh } from "../navigation.js";
@@ -29,8 +30,8 @@ export function orderLines(order, time) {
 
 /** @param {Order} order */
 function doseLabel({ shape, running_since }) {
-  if (shape !== "infusion") return "Give";
-  return running_since ? "Change" : "Start";
+  if (shape !== "infusion") return t("drugs.give");
+  return running_since ? t("drugs.change") : t("drugs.start");
 }
 
 /**
@@ -45,11 +46,11 @@ export function drugSection(chart) {
       "div",
       { class: "card order" },
       h("div", {}, orderLines(order)),
-      button("Stop", () => open(stopForm(chart, order)), "quiet"),
+      button(t("drugs.stop"), () => open(stopForm(chart, order)), "quiet"),
       button(doseLabel(order), () => open(doseForm(chart, order)), plainlyDue ? "primary" : ""),
     );
   };
-  return section("Drugs", [
+  return section(t("drugs.title"), [
     ...unheardPhones(chart),
     ...dosesToSort(chart),
     ...chart.orders.toSorted((a, b) => wantedAt(a) - wantedAt(b)).map(row),
@@ -63,9 +64,11 @@ export function drugSection(chart) {
 function unheardPhones({ unheard = [] }) {
   const namedInNotice = 3;
   if (unheard.length <= namedInNotice) return [];
-  const each = unheard.map(({ name, since }) => (since ? `${name} since ${when(since)}` : name));
-  const summary = h("summary", {}, `Doses from ${unheard.length} phones may not show`);
-  return [h("details", { class: "lacks caution" }, summary, each.join(", "))];
+  const each = unheard.map(({ name, since }) =>
+    since ? t("drugs.phone_since", { phone: name, time: when(since) }) : name,
+  );
+  const summary = h("summary", {}, t("drugs.unheard", { n: unheard.length }));
+  return [h("details", { class: "lacks caution" }, summary, say(each))];
 }
 
 /**
@@ -86,9 +89,9 @@ export const dosesToSort = ({ key, merged_into, unfiled_doses = [] }, who) =>
       { class: "card unfiled" },
       who && h("strong", {}, who),
       h("p", {}, dose.text),
-      h("small", { class: "caution" }, "Which order is this dose under?"),
+      h("small", { class: "caution" }, t("drugs.which_order")),
       dose.orders.map((order) => button(order.text, file(order.id), "wide")),
-      button("None: it was an extra dose", file("none"), "wide"),
+      button(t("drugs.no_order"), file("none"), "wide"),
     );
   });
 
@@ -98,10 +101,12 @@ export const dosesToSort = ({ key, merged_into, unfiled_doses = [] }, who) =>
  */
 export function dueLines({ due = [], due_unknown = [], running = [] }) {
   const now = siteNow();
-  /** @type {(label: string, doses: Due[], style?: string) => Node | false} */
-  const line = (label, doses, style) => {
-    const each = doses.map(({ drug, at, allergy }) => `${drug} ${when(at)}${allergy ? " (ALLERGY)" : ""}`);
-    return each.length > 0 && h("small", { class: style }, `${label}: ${each.join(", ")}`);
+  /** @type {(key: string, doses: Due[], style?: string) => Node | false} */
+  const line = (key, doses, style) => {
+    const each = doses.map(({ drug, at, allergy }) =>
+      t(allergy ? "drugs.at_despite_allergy" : "drugs.at", { drug, time: when(at) }),
+    );
+    return each.length > 0 && h("small", { class: style }, t(key, { doses: each }));
   };
   const late = due.filter((dose) => dose.at <= now);
   const missed = late.filter((dose) => dose.until !== undefined && dose.until <= now);
@@ -109,10 +114,10 @@ export function dueLines({ due = [], due_unknown = [], running = [] }) {
   const doubted = due_unknown.filter((dose) => dose.at <= now);
   const next = [...due, ...due_unknown].toSorted((a, b) => a.at - b.at).slice(0, 1);
   return [
-    line("Due", wanted, "caution"),
-    line("Ask if given", doubted, "caution"),
-    line("Never recorded", missed, "caution"),
-    late.length + doubted.length === 0 && line("Next", next),
-    running.length > 0 && h("small", {}, `Running: ${running.join(", ")}`),
+    line("drugs.due", wanted, "caution"),
+    line("drugs.ask", doubted, "caution"),
+    line("drugs.never_recorded", missed, "caution"),
+    late.length + doubted.length === 0 && line("drugs.next", next),
+    running.length > 0 && h("small", {}, t("drugs.running", { drugs: running })),
   ];
 }

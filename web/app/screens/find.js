@@ -1,5 +1,6 @@
 // Finds a patient of any ward by wristband or name, and blood by its number. A scanner that types and presses Enter opens the chart.
 import { fill, h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
@@ -12,7 +13,12 @@ import { chartScreen } from "./chart.js";
 
 /** @param {Match} match */
 export function matchRow({ key, name, ward }) {
-  const label = h("span", {}, h("strong", {}, name || "Name not known"), h("small", {}, dotted(key, wardName(ward))));
+  const label = h(
+    "span",
+    {},
+    h("strong", {}, name || t("patient.no_name")),
+    h("small", {}, dotted(key, wardName(ward))),
+  );
   return button(label, () => open(chartScreen(key)), "row");
 }
 
@@ -24,16 +30,17 @@ export function matchRow({ key, name, ward }) {
 function listed({ matches, more, exact, units }, text, ward) {
   const nothing = matches.length + units.length === 0;
   return [
-    more > 0 && h("p", { class: "lacks caution" }, `Showing ${matches.length} of ${matches.length + more}. Type more.`),
+    more > 0 &&
+      h("p", { class: "lacks caution" }, t("find.showing", { shown: matches.length, all: matches.length + more })),
     matches.map(matchRow),
     units.map(unitRow),
-    nothing && empty("No match on this phone."),
+    nothing && empty(t("find.no_match")),
     // A wristband that this phone has not met may be the start of ones that it has.
     !exact &&
       units.length === 0 &&
       (nothing || /\p{N}/u.test(text)) && [
-        button(`Open wristband ${text}`, () => open(chartScreen(text)), "wide"),
-        button("Register a new patient", () => open(registerForm(ward)), "wide"),
+        button(t("find.open", { wristband: text }), () => open(chartScreen(text)), "wide"),
+        button(t("find.register"), () => open(registerForm(ward)), "wide"),
       ],
   ];
 }
@@ -44,7 +51,7 @@ function listed({ matches, more, exact, units }, text, ward) {
  */
 export function findScreen(ward) {
   const results = h("div");
-  const input = h("input", { type: "search", autocomplete: "off", maxlength: 80, oninput: search });
+  const input = h("input", { type: "search", dir: "auto", autocomplete: "off", maxlength: 80, oninput: search });
 
   async function search() {
     const text = input.value.trim();
@@ -64,7 +71,7 @@ export function findScreen(ward) {
   const draw = async () => {
     await search(); // what was found before may have changed since
     setTimeout(() => input.select());
-    return [h("form", { onsubmit }, h("label", {}, "Wristband or name", input)), results];
+    return [h("form", { onsubmit }, h("label", {}, t("find.label"), input)), results];
   };
-  return { title: "Find", draw };
+  return { title: t("tabs.find"), draw };
 }

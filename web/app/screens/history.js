@@ -1,5 +1,6 @@
 // What a patient's chart and a blood unit's have in common: what it may lack, its alerts, and its records.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { addendumForm } from "../forms/care.js";
 import { correctionForm } from "../forms/correction.js";
 import { decideButton } from "../forms/decision.js";
@@ -32,7 +33,7 @@ export function caveats(page) {
       h("p", { class: "problem" }, alertText(alert), alert.hazard && [h("br"), decideButton(alert)]),
     ),
     ...late.slice(-lateAtATime).map((alert) => h("p", { class: "lacks caution" }, alert.text)),
-    more > 0 && h("p", { class: "lacks caution" }, `${more} more that arrived late: see the inbox.`),
+    more > 0 && h("p", { class: "lacks caution" }, t("history.more_late", { n: more })),
   ];
 }
 
@@ -42,7 +43,7 @@ export function caveats(page) {
  */
 function byline({ id, time, author, body }, page) {
   const given = page.at[id];
-  const at = given === undefined ? when(time) : `${when(given)} (written ${when(time)})`;
+  const at = given === undefined ? when(time) : t("history.written_later", { given: when(given), written: when(time) });
   return dotted(at, typeof body?.by === "string" && body.by, author);
 }
 
@@ -63,8 +64,8 @@ function row(line, page) {
       h("small", {}, byline(line, page)),
       state && stateTag(state),
     ),
-    addendum && button("Add", () => open(addendumForm(page, line)), "quiet"),
-    !line.missing && !line.struck && button("Correct", () => open(correctionForm(line, page)), "quiet"),
+    addendum && button(t("history.add"), () => open(addendumForm(page, line)), "quiet"),
+    !line.missing && !line.struck && button(t("history.correct"), () => open(correctionForm(line, page)), "quiet"),
   );
 }
 
@@ -79,12 +80,12 @@ export function history(page, query) {
     return refresh();
   };
   return [
-    h("h2", {}, "Records"),
+    h("h2", {}, t("history.title")),
     h(
       "ol",
       { class: "records" },
       page.timeline.toReversed().map((line) => row(line, page)),
     ),
-    page.earlier > 0 && button(`Show earlier (${page.earlier})`, showEarlier, "wide"),
+    page.earlier > 0 && button(t("history.earlier", { n: page.earlier }), showEarlier, "wide"),
   ];
 }

@@ -1,11 +1,11 @@
 // What a chart says when it may not be one patient's, or anyone's.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { onePersonForm, rivalText, sortForm, splitForm } from "../forms/split.js";
 import { leave, open } from "../navigation.js";
 import { button, section } from "../parts.js";
-import { count } from "../words.js";
 import { matchRow } from "./find.js";
 /** @import { Chart, Rival, Unsorted } from "../types.js" */
 
@@ -17,7 +17,7 @@ const rivalsCard = (chart, rivals) =>
   h(
     "div",
     { class: "card conflict" },
-    h("strong", { class: "danger" }, "Check who is in front of you before giving anything."),
+    h("strong", { class: "danger" }, t("split.check_who")),
     h(
       "ul",
       {},
@@ -26,8 +26,8 @@ const rivalsCard = (chart, rivals) =>
     h(
       "div",
       { class: "grid" },
-      button("Split the chart", async () => open(await splitForm(chart)), "primary"),
-      button("It is one person", () => open(onePersonForm(chart, rivals))),
+      button(t("split.open"), async () => open(await splitForm(chart)), "primary"),
+      button(t("split.one_person"), () => open(onePersonForm(chart, rivals))),
     ),
   );
 
@@ -37,7 +37,7 @@ const rivalsCard = (chart, rivals) =>
  */
 const sortButton = (chart, unsorted) =>
   button(
-    `Sort ${count(unsorted.records.length, "record")}`,
+    t("split.sort", { n: unsorted.records.length }),
     async () => open(await sortForm(chart, unsorted)),
     "primary wide",
   );
@@ -62,10 +62,10 @@ export async function unknownWristband({ key }, openAnyway) {
     call("find", key.match(/\p{N}+/u)?.[0] ?? key),
   ]);
   return [
-    h("p", { class: "problem" }, `This phone has no patient with wristband ${key}.`),
-    !online && h("p", { class: "lacks caution" }, "With no server, another ward may have it, and allergies with it."),
-    section("Did you mean", matches.slice(0, 5).map(matchRow)),
-    button(`Register ${key}`, () => leave(registerForm(ward, key)), "primary wide"),
-    button("Record care on it anyway", openAnyway, "wide"),
+    h("p", { class: "problem" }, t("find.no_patient", { wristband: key })),
+    !online && h("p", { class: "lacks caution" }, t("find.elsewhere")),
+    section(t("find.did_you_mean"), matches.slice(0, 5).map(matchRow)),
+    button(t("find.register_this", { wristband: key }), () => leave(registerForm(ward, key)), "primary wide"),
+    button(t("find.record_anyway"), openAnyway, "wide"),
   ];
 }

@@ -1,5 +1,6 @@
 // Conflicts, late arrivals and refused writes, each of which stays until someone acknowledges it, or decides a hazard.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { decideButton } from "../forms/decision.js";
 import { listStanding } from "../lacks.js";
@@ -42,10 +43,10 @@ function card(notice) {
     h(
       "div",
       { class: "grid" },
-      button("Open chart", () => open(screen(entity.key))),
+      button(t("inbox.open"), () => open(screen(entity.key))),
       alert?.hazard
         ? decideButton(alert)
-        : !(alert && isToSort(alert)) && button("Acknowledge", () => acknowledge(notice, form)),
+        : !(alert && isToSort(alert)) && button(t("inbox.acknowledge"), () => acknowledge(notice, form)),
     ),
   );
 }
@@ -58,9 +59,9 @@ export function inboxScreen() {
     return [
       caveat,
       ...notices.slice(0, shown).map(card),
-      notices.length > shown && empty(`${notices.length - shown} more follow these.`),
-      notices.length === 0 && nothing("Nothing to check."),
+      notices.length > shown && empty(t("inbox.more", { n: notices.length - shown })),
+      notices.length === 0 && nothing(t("inbox.nothing")),
     ];
   };
-  return { title: "Inbox", live: true, draw };
+  return { title: t("tabs.inbox"), live: true, draw };
 }

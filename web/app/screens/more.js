@@ -1,5 +1,6 @@
 // This phone's own state and settings.
 import { fill, h } from "../../common/dom.js";
+import { say, t } from "../../common/messages.js";
 import { beep, screenMaySleep } from "../alarm.js";
 import { call } from "../engine.js";
 import { updateReady, version } from "../install.js";
@@ -10,9 +11,9 @@ import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
 import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
-import { when } from "../time.js";
-import { count, reason, wardName } from "../words.js";
+import { reason, wardName } from "../words.js";
 import { handoverScreen } from "./handover.js";
+import { languagePicker } from "./language.js";
 import { sitesScreen } from "./sites.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Status } from "../types.js" */
@@ -20,49 +21,45 @@ import { sitesScreen } from "./sites.js";
 /** @param {Status} status */
 function warnings({ phones }) {
   return [
-    phones < 3 && `This site has ${count(phones, "phone")}. A record is saved only once three phones have it.`,
-    mayBeEvicted() &&
-      "The browser may clear this app's records if it runs short of room. Add the app to the home screen.",
-    !("durability" in IDBTransaction.prototype) &&
-      "This browser may lose the last records if the battery dies. Update it.",
-    settings().alwaysOn &&
-      screenMaySleep() &&
-      "The browser will not keep the screen on. Turn off the device's screen timeout.",
+    phones < 3 && t("more.few_phones", { n: phones }),
+    mayBeEvicted() && t("more.evictable"),
+    !("durability" in IDBTransaction.prototype) && t("more.not_durable"),
+    settings().alwaysOn && screenMaySleep() && t("more.no_wake_lock"),
   ].map((text) => text && h("p", { class: "lacks caution" }, text));
 }
+
+/** @param {number} n */
+const records = (n) => t("list.records", { n });
 
 /** @param {Pick<Status, "online" | "local" | "sending" | "copies">} status */
 function unsavedRows({ online, local, sending, copies: { copied } }) {
   if (online || copied === 0)
-    return {
-      "Only on this phone": count(local, "record"),
-      [online ? "Sending" : "Maybe only on this phone"]: count(sending, "record"),
-    };
+    return { "state.local": records(local), [online ? "state.stamped" : "state.maybe_local"]: records(sending) };
   return {
-    [sending > 0 ? "Maybe only on this phone" : "Only on this phone"]: count(local + sending - copied, "record"),
-    "On three phones": count(copied, "record"),
+    [sending > 0 ? "state.maybe_local" : "state.local"]: records(local + sending - copied),
+    "state.copied": records(copied),
   };
 }
 
 /** @param {Status} status */
 async function facts({ name, ward, online, local, sending, copies, bytes }) {
-  const [newest, earlier] = (await call("checkpoints")).map(({ code, time }) => `${code}, ${when(time)}`);
+  const [newest, earlier] = (await call("checkpoints")).map(({ code, time }) => say([code, { time }]));
   const rows = {
-    Site: currentSite()?.name || "Not known yet",
-    Name: name,
-    Ward: wardName(ward) || "All wards",
-    Server: online ? "Connected" : "Not connected",
+    "more.site": currentSite()?.name || t("more.site_unknown"),
+    "more.name": name,
+    "register.ward": wardName(ward) || t("board.all_wards"),
+    "more.server": online ? t("more.connected") : t("more.not_connected"),
     ...unsavedRows({ online, local, sending, copies }),
-    ...(copies.carried > 0 && { "Carried for other phones": count(copies.carried, "record") }),
-    "Kept for the site": `${(bytes / 1e6).toFixed(1)} MB`,
-    Checkpoint: newest ?? "None yet",
-    ...(earlier && { "Before that": earlier }),
-    Version: version(),
+    ...(copies.carried > 0 && { "more.carried": records(copies.carried) }),
+    "more.kept": t("more.megabytes", { size: (bytes / 1e6).toFixed(1) }),
+    "more.checkpoint": newest ?? t("more.no_checkpoint"),
+    ...(earlier && { "more.earlier_checkpoint": earlier }),
+    "more.version": version(),
   };
   return h(
     "dl",
     { class: "card" },
-    Object.entries(rows).flatMap(([term, value]) => [h("dt", {}, term), h("dd", {}, value)]),
+    Object.entries(rows).flatMap(([key, value]) => [h("dt", {}, t(key)), h("dd", {}, value)]),
   );
 }
 
@@ -73,18 +70,12 @@ function alwaysOnSwitch() {
     if (!alwaysOn) beep(); // so that the volume can be set
     return refresh();
   };
-  const hint = h(
-    "small",
-    {},
-    "For a plugged-in device. Keeps the screen on, and sounds an alarm if the server goes silent.",
-  );
+  const hint = h("small", {}, t("more.always_on_hint"));
   const box = h("input", { type: "checkbox", checked: alwaysOn, onchange });
-  return h("label", { class: "tick" }, box, h("span", {}, "Always on", hint));
+  return h("label", { class: "tick" }, box, h("span", {}, t("more.always_on"), hint));
 }
 
 const lookForMs = 15_000;
-const notFound =
-  "No server of this site has answered there. Check the address and its port, and that this phone is on the server's Wi-Fi. The app keeps trying.";
 
 /** Resolves to whether the phone has a server, as soon as it does or has looked for long enough. */
 async function serverAnswers() {
@@ -97,16 +88,16 @@ async function serverAnswers() {
 
 /** @returns {Screen} */
 function addressScreen() {
-  const input = h("input", { required: true, inputmode: "url", autocapitalize: "none" });
+  const input = h("input", { required: true, inputmode: "url", dir: "ltr", autocapitalize: "none" });
   const outcome = h("p", { role: "status" });
   let attempts = 0;
   function look() {
     const attempt = ++attempts;
-    const say = (/** @type {string} */ text) => void (attempt === attempts && fill(outcome, text));
-    const fail = (/** @type {unknown} */ error) => say(reason(error));
+    const tell = (/** @type {string} */ text) => void (attempt === attempts && fill(outcome, text));
+    const fail = (/** @type {unknown} */ error) => tell(reason(error));
     return call("lookAt", input.value).then(() => {
-      say("Looking there…");
-      serverAnswers().then((found) => say(found ? "Connected to the server." : notFound), fail);
+      tell(t("more.looking"));
+      serverAnswers().then((found) => tell(found ? t("more.found") : t("more.not_found")), fail);
     }, fail);
   }
   /** @param {Event} event */
@@ -114,10 +105,10 @@ function addressScreen() {
     event.preventDefault();
     return look();
   };
-  const label = h("label", {}, "The address on the server's screen", input);
-  const form = h("form", { onsubmit }, label, h("button", { class: "primary wide" }, "Look there"), outcome);
+  const label = h("label", {}, t("more.address"), input);
+  const form = h("form", { onsubmit }, label, h("button", { class: "primary wide" }, t("more.look")), outcome);
   const camera = scanner(input, look);
-  return { title: "New address", draw: () => [camera, form] };
+  return { title: t("more.address_title"), draw: () => [camera, form] };
 }
 
 /**
@@ -137,21 +128,21 @@ function saveFile(name, base64) {
 function sendAsFileScreen({ name }) {
   const outcome = h("p", { role: "status" });
   const save = async () => {
-    fill(outcome, "Saving…");
+    fill(outcome, t("more.saving"));
     try {
       saveFile(`lifeboat-${name}.handover`, await call("handoverFile"));
-      fill(outcome, "Now send it to the operator. Keep the app as it is: the records stay on this phone too.");
+      fill(outcome, t("more.file_saved"));
     } catch (error) {
       fill(outcome, reason(error));
     }
   };
   const draw = () => [
-    h("p", {}, "For when the site needs this phone's records, and the phone cannot get there."),
-    h("p", {}, "Only this site's servers can read the file, so you may send it by any means."),
-    button("Save the file", save, "primary wide"),
+    h("p", {}, t("more.file_purpose")),
+    h("p", {}, t("more.file_private")),
+    button(t("more.file_save"), save, "primary wide"),
     outcome,
   ];
-  return { title: "Send as a file", draw };
+  return { title: t("more.file_title"), draw };
 }
 
 /**
@@ -164,34 +155,32 @@ function rescueScreen({ name }) {
     saveFile(`lifeboat-${name}.rescue`, await call("rescue"));
   };
   const draw = () => [
-    h("p", {}, "Only for when the server and every copy of the kit are lost, and only with the operator beside you."),
-    h(
-      "p",
-      { class: "problem" },
-      "The file has every record on this phone. Whoever gathers the files of a few phones can read them. Delete it afterwards.",
-    ),
-    button("Save rescue file", save, "wide"),
+    h("p", {}, t("more.rescue_purpose")),
+    h("p", { class: "problem" }, t("more.rescue_warning")),
+    button(t("more.rescue_save"), save, "wide"),
   ];
-  return { title: "Rescue", draw };
+  return { title: t("more.rescue_title"), draw };
 }
 
 /**
  * @param {() => Status} status
+ * @param {() => unknown} redraw Draws the tabs and this screen again, in another language.
  * @returns {Screen}
  */
-export function moreScreen(status) {
+export function moreScreen(status, redraw) {
   const draw = async () => [
-    updateReady() && button("Restart with the update", () => location.reload(), "primary wide"),
-    !status().online && button("The server has a new address", () => open(addressScreen()), "wide"),
-    button("Handover sheet", () => open(handoverScreen(status())), "wide"),
-    h("div", { class: "grid" }, button("Lock", lock), button("Change PIN", changePin)),
+    updateReady() && button(t("more.update"), () => location.reload(), "primary wide"),
+    !status().online && button(t("more.new_address"), () => open(addressScreen()), "wide"),
+    button(t("more.handover"), () => open(handoverScreen(status())), "wide"),
+    h("div", { class: "grid" }, button(t("more.lock"), lock), button(t("more.change_pin"), changePin)),
+    languagePicker(redraw),
     alwaysOnSwitch(),
-    h("h2", {}, "This phone"),
+    h("h2", {}, t("more.this_phone")),
     await facts(status()),
     ...warnings(status()),
-    button("Send records as a file", () => open(sendAsFileScreen(status())), "wide"),
-    button("Sites", () => open(sitesScreen(status)), "wide"),
-    button("If the kit is lost", () => open(rescueScreen(status())), "quiet wide"),
+    button(t("more.file"), () => open(sendAsFileScreen(status())), "wide"),
+    button(t("sites.title"), () => open(sitesScreen(status)), "wide"),
+    button(t("more.rescue"), () => open(rescueScreen(status())), "quiet wide"),
   ];
-  return { title: "More", live: true, draw };
+  return { title: t("tabs.more"), live: true, draw };
 }

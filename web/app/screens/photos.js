@@ -1,5 +1,6 @@
 // A chart's photos. Each is fetched only when it is shown, since one takes as much airtime as thousands of records.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { open } from "../navigation.js";
 import { button, patientHeading, section } from "../parts.js";
@@ -31,7 +32,7 @@ async function picture(photo, pressed) {
  * @returns {Screen}
  */
 const photoScreen = (chart, photo) => ({
-  title: "Photo",
+  title: t("chart.photo"),
   live: true,
   draw: async () => [patientHeading(chart), h("p", {}, caption(photo)), await picture(photo, true)],
 });
@@ -44,5 +45,5 @@ export async function photoSection(chart) {
   const [newest] = chart.photos;
   if (!newest) return false;
   const rows = chart.photos.map((photo) => button(caption(photo), () => open(photoScreen(chart, photo)), "row"));
-  return section("Photos", [await picture(newest, false), ...rows]);
+  return section(t("photo.title"), [await picture(newest, false), ...rows]);
 }

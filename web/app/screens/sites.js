@@ -1,13 +1,13 @@
 // Leaving one site for another.
 import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
 import { leave, open } from "../navigation.js";
 import { button, section } from "../parts.js";
 import { currentSite, joinAnother, moveTo, otherSites, siteOfSlip } from "../sites.js";
-import { count } from "../words.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Status } from "../types.js" */
 
-const here = () => currentSite()?.name || "this site";
+const here = () => currentSite()?.name || t("sites.this");
 
 /**
  * Says what becomes of the current site's records if the phone leaves.
@@ -16,21 +16,9 @@ const here = () => currentSite()?.name || "this site";
 function whatStays({ local, sending, copies }) {
   const unsaved = local + sending;
   return [
-    h("p", {}, `The records of ${here()} stay on this phone, apart from any other site's, and you can come back.`),
-    unsaved > 0 &&
-      h(
-        "p",
-        { class: "lacks caution" },
-        `${count(unsaved, "record")} not saved yet. They are sent only to ${here()}, and only when you come back to it. ` +
-          "If any is of a patient at another site, write it there again.",
-      ),
-    copies.carried > 0 &&
-      h(
-        "p",
-        { class: "lacks caution" },
-        `This phone carries ${count(copies.carried, "record")} for other phones, which ${here()} may need. ` +
-          "Stay until it has a server again, or give its operator this phone's handover file.",
-      ),
+    h("p", {}, t("sites.records_stay", { site: here() })),
+    unsaved > 0 && h("p", { class: "lacks caution" }, t("sites.unsaved_stay", { n: unsaved, site: here() })),
+    copies.carried > 0 && h("p", { class: "lacks caution" }, t("sites.carries", { n: copies.carried, site: here() })),
   ];
 }
 
@@ -40,21 +28,21 @@ function whatStays({ local, sending, copies }) {
  */
 export function sitesScreen(status) {
   const draw = () => [
-    h("h2", {}, `This phone is working in ${here()}`),
+    h("h2", {}, t("sites.working_in", { site: here() })),
     ...whatStays(status()),
-    button("Join another site", () => joinAnother("", status()), "wide"),
+    button(t("sites.join_another"), () => joinAnother("", status()), "wide"),
     section(
-      "Sites that it has left",
+      t("sites.left"),
       otherSites().map(([store, { name, unsaved }]) => {
         const label = [
-          `Go back to ${name || "the earlier site"}`,
-          unsaved > 0 && h("small", {}, `${count(unsaved, "record")} not saved yet`),
+          t("sites.go_back", { site: name || t("sites.earlier") }),
+          unsaved > 0 && h("small", {}, t("sites.unsaved", { n: unsaved })),
         ];
         return button(label, () => moveTo(store, status()), "wide");
       }),
     ),
   ];
-  return { title: "Sites", draw };
+  return { title: t("sites.title"), draw };
 }
 
 /**
@@ -67,16 +55,16 @@ export async function offerSlip(link, status) {
   await asked.catch(() => {}); // the screen shows why
   const draw = async () => {
     const { site, key } = await asked;
-    const stay = button(`Stay in ${here()}`, () => leave(), "wide");
+    const stay = button(t("sites.stay", { site: here() }), () => leave(), "wide");
     if (key === currentSite()?.key && !status().refused) {
-      return [h("p", {}, `This phone has already joined ${site}. The slip has not been used.`), stay];
+      return [h("p", {}, t("sites.already_joined", { site })), stay];
     }
     const [left] = otherSites().findLast(([, other]) => other.key === key) ?? [];
     const move =
       left !== undefined && key !== currentSite()?.key
-        ? button(`Go back to ${site}`, () => moveTo(left, status()), "primary wide")
-        : button(`Join ${site}`, () => joinAnother(link, status()), "primary wide");
-    return [h("h2", {}, `This slip is for ${site}`), ...whatStays(status()), move, stay];
+        ? button(t("sites.go_back", { site }), () => moveTo(left, status()), "primary wide")
+        : button(t("sites.join", { site }), () => joinAnother(link, status()), "primary wide");
+    return [h("h2", {}, t("sites.slip_for", { site })), ...whatStays(status()), move, stay];
   };
-  await open({ title: "A new slip", draw });
+  await open({ title: t("sites.new_slip"), draw });
 }

@@ -1,6 +1,7 @@
 // What the board and the chart say of a patient's stays, and the presses that file what is under To sort.
 
 import { h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { open, refresh } from "../navigation.js";
 import { button, triageTag } from "../parts.js";
 import { record } from "../record.js";
@@ -23,13 +24,13 @@ function question(patient, { records, text, earlier, later }) {
       .catch((error) => window.alert(reason(error)));
   const back = later === "new";
   return [
-    h("p", { class: "caution" }, back ? "Has this patient come back?" : "Which stay was this care in?"),
+    h("p", { class: "caution" }, back ? t("stays.come_back") : t("stays.which_stay")),
     h("p", {}, text),
     h(
       "div",
       { class: "grid" },
-      button(back ? "New arrival" : "This stay", () => file(later)),
-      button("Last stay's paperwork", () => file(earlier)),
+      button(back ? t("stays.new") : t("stays.this"), () => file(later)),
+      button(t("stays.paperwork"), () => file(earlier)),
     ),
   ];
 }
@@ -52,14 +53,12 @@ export const toSortCards = (patient) =>
 export function stayLines(chart) {
   const [earlier, latest] = chart.stays.slice(-2);
   const cards = (chart.to_sort ?? []).map((item) =>
-    h(
-      "div",
-      { class: "card late" },
-      question(chart, item),
-      h("small", {}, "If they never left, correct the discharge."),
-    ),
+    h("div", { class: "card late" }, question(chart, item), h("small", {}, t("stays.never_left"))),
   );
   if (!earlier?.left || !latest) return cards;
-  const before = `last stay ended ${when(earlier.left)} (${earlier.outcome})`;
-  return [...cards, h("p", {}, dotted(`Stay ${chart.stays.length}, from ${when(latest.arrived)}`, before))];
+  const before = t("stays.last_ended", { time: when(earlier.left), outcome: term("outcome", earlier.outcome) });
+  return [
+    ...cards,
+    h("p", {}, dotted(t("stays.number", { n: chart.stays.length, time: when(latest.arrived) }), before)),
+  ];
 }
