@@ -31,6 +31,11 @@ func TestEveryLanguageHasTheKeysAndValuesOfEnglish(t *testing.T) {
 				t.Errorf("%s: %s: %v", name, key, err)
 			}
 		}
+		for _, tag := range Tags() {
+			if _, err := fs.Stat(folders, path.Join(tag, area)); err != nil {
+				t.Errorf("%s has no translation in %s", name, tag)
+			}
+		}
 		for key := range translated {
 			if english[key] == "" || !strings.HasPrefix(key, strings.TrimSuffix(area, "json")) {
 				t.Errorf("%s: %s is not in the English file, or does not begin with the file's name", name, key)
