@@ -1,13 +1,14 @@
 # N582: five failures under the race detector on an overloaded machine
 
-Open. Each was seen once, and no test was changed for them.
+Twelve copies of a race build on two cores failed the first of these every time. Our first guesses, made from reading alone, were wrong.
 
-| Test | What happened | Guess |
+| Test | Cause | Change |
 | --- | --- | --- |
-| `TestReadsSayWhatARebuildLacks` | The standing went from `gaps` back to `rebuilding`, so a read was refused for another reason. | A phone stalled, or a new survey began. |
-| `TestARunningServerLocksTheDirectoryWithItsKitsKey` | The phone had no snapshot after a minute. It then passed 60 times of 60. | The phone was taken for slow, or the publisher was resting after an error. |
-| `TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo` | The chart was not given early. | The same. |
-| `TestVerifyNamesDamageAndARestartRepairsIt` | `verify` found no damage in a running server's spoiled file cache. | The server had read the file and made it again first. |
-| Package `service/app` | A segmentation fault in Go's runtime, at `timer.maybeRunChan` inside a `synctest` bubble. | A fault of the toolchain. |
+| `TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo` | The test took two syncs to mean that phones had the directory, and stopped the server while that was still being made. We had guessed that a phone was taken for slow. | It waits for the directory. |
+| Package `service/app` | Go 1.26 runs every timer of a `synctest` bubble under one context of the race detector (`timer.unlockAndRun`). Two goroutines that each find an expired timer use it at once, and the detector crashes. | `scripts/race` gives each such test a process with one thread. |
+| `TestReadsSayWhatARebuildLacks` | Not reproduced. A phone that connects after the roll call rightly takes the standing from `gaps` back to `rebuilding`. | It waits until both phones are heard. |
+| `TestVerifyNamesDamageAndARestartRepairsIt` | Not reproduced. A running server may rightly mend its cache before `verify` looks. | It spoils the cache of a stopped server. |
+| `TestARunningServerLocksTheDirectoryWithItsKitsKey` | Not known. It passed 300 times of 300 under that load. | None |
 
-One check is also lost: since the summaries were stored, no test shows that a list which is given up stops folding.
+The wrong guess showed a real fault. A blank server never asked a slow phone for its snapshot, even when nothing else had a patient's allergies.
+It now does, once there is no history left to fetch: `TestASlowPhonesSnapshotIsTakenOnceNothingElseCanBe`.

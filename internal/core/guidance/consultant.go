@@ -79,8 +79,9 @@ func (c *Consultant) Due(survey Survey) bool {
 	return due
 }
 
-// Seek is the fast phone with the newest snapshot, or else with the most sections and volumes that have not come and are
+// Seek is the phone with the newest snapshot, or else with the most sections and volumes that have not come and are
 // not on their way. It is nil if none has anything. Once one snapshot has been asked for, only its sections are wanted.
+// Slow phones are asked once there is no history to fetch, since what they hold may be all that is left of a chart.
 func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (best *clients.Client, wanted directory.Holding) {
 	h := c.history
 	c.forgetRevoked()
@@ -96,7 +97,7 @@ func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (be
 	}
 	for _, client := range among {
 		held := c.offers.notes.Of(client)
-		if !client.Ready || client.Slow() || client.Member.Revoked || held.gaveGuide {
+		if !client.Ready || client.Slow() && c.looked.Fetching || client.Member.Revoked || held.gaveGuide {
 			continue
 		}
 		offer := directory.Holding{Volumes: held.Volumes.Intersect(unlisted)}

@@ -65,3 +65,20 @@ func TestEachSectionIsTakenOnceAndOutlivesARestart(t *testing.T) {
 		t.Errorf("after a restart it has %d charts", kept)
 	}
 }
+
+func TestASlowPhonesSnapshotIsTakenOnceNothingElseCanBe(t *testing.T) {
+	f := historytest.New(t, "amal")
+	f.Extend(event.Spans{f.Stamp(10)[9].Position.Span()})
+	slow := &clients.Client{}
+	slow.Ready = true
+	slow.Slowness = 10
+	offers := &guidance.Offers{}
+	offers.Heard(slow, directory.Holding{Snapshot: f.Extent, Sections: 1, Volumes: f.Extent})
+	consultant := guidance.NewConsultant(f.History, offers, guidance.RelicsIn(f.Store), directory.Key{})
+	for _, fetching := range []bool{true, false} {
+		consultant.Due(guidance.Survey{Fetching: fetching})
+		if from, _ := consultant.Seek([]*clients.Client{slow}, directory.Holding{}); (from == nil) != fetching {
+			t.Errorf("history is being fetched: %t; the slow phone is asked: %t", fetching, from != nil)
+		}
+	}
+}

@@ -48,6 +48,9 @@ func (p *Publisher) Offer(c *clients.Session, now time.Duration) {
 // Due reports whether there is a phone for Publish to serve.
 func (p *Publisher) Due() bool { return len(p.waiting) > 0 && !p.making }
 
+// Busy reports whether a phone that has synced has yet to be served.
+func (p *Publisher) Busy() bool { return len(p.waiting) > 0 }
+
 // Pressed is the result of Publish's job.
 type Pressed struct {
 	press directory.Press

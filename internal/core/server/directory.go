@@ -55,10 +55,10 @@ const (
 )
 
 // stillAsking reports whether such a transfer is under way, once any from a phone that has stalled is given up.
-// Charts wait for the guide, so that is not taken from a slow phone either.
+// Charts wait for the guide, so that is not taken from a slow phone either, while there is history to fetch instead.
 func (s *Server) stillAsking(what directoryAsk) bool {
 	s.endUploads(func(u *upload) bool {
-		return u.directory == what && (u.session.Stalled || what == forGuide && u.session.Client.Slow())
+		return u.directory == what && (u.session.Stalled || what == forGuide && u.session.Client.Slow() && s.rebuild.planner.Busy())
 	})
 	return s.uploading(func(u *upload) bool { return u.directory == what })
 }
@@ -177,6 +177,9 @@ func (s *Server) sendParts(c *session, parts []directory.Part) {
 		s.air.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Directory{Parts: parts}))
 	}
 }
+
+// Publishing reports whether a phone that has synced is waiting for parts of the directory to be made.
+func (s *Server) Publishing() bool { return s.directory.publisher.Busy() }
 
 func (s *Server) publish() {
 	if s.directory.publisher.Due() && !s.routineMustWait() {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -17,9 +18,10 @@ func flipBits(t *testing.T, dir, text string) {
 	})
 }
 
-func damaged(t *testing.T, dir, where string) {
+func damaged(t *testing.T, dir, where string, flags ...string) {
 	t.Helper()
-	if stdout, stderr, err := try("verify", "--data", dir); err == nil || !strings.Contains(stdout, where) || !strings.Contains(stderr, "damaged") {
+	stdout, stderr, err := try(append([]string{"verify", "--data", dir}, flags...)...)
+	if err == nil || !strings.Contains(stdout, where) || !strings.Contains(stderr, "damaged") {
 		t.Errorf("verify should name %q in %s; got %v\n%s%s", where, dir, err, stdout, stderr)
 	}
 }
@@ -56,9 +58,13 @@ func TestVerifyNamesDamageAndARestartRepairsIt(t *testing.T) {
 	awaitSound(t, site.path("amal"))
 	startsWith(t, again.export(), before)
 
+	eventually(t, "the server has filed a page", func() bool {
+		sheets, _ := filepath.Glob(filepath.Join(again.dir, "shelf", "*.sheet*"))
+		return len(sheets) > 0
+	})
+	again.stop() // or it may mend its cache before verify looks
 	flipBits(t, again.dir, ".sheet")
-	damaged(t, again.dir, "shelf/")
-	again.stop()
+	damaged(t, again.dir, "shelf/", "--kit", site.path("kit"))
 	again = site.serve("first", first.address())
 	awaitSound(t, again.dir)
 	again.await("whole", 80)

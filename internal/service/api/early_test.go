@@ -11,9 +11,22 @@ import (
 	"lifeboat/internal/core/server"
 )
 
-// syncAll returns once every phone has synced, and then again, by when it has been sent the directory.
+// syncAll returns once every phone has synced, and has the directory. That is made after a sync, and arrives before the end of the next.
 func (s *site) syncAll() {
-	for _, p := range slices.Concat(s.phones, s.phones) {
+	s.syncEach()
+	s.eventually(func() (waiting string) {
+		check(s.host.Do(s.t.Context(), func(core *server.Server) {
+			if core.Publishing() {
+				waiting = "the directory is being made"
+			}
+		}))
+		return waiting
+	})
+	s.syncEach()
+}
+
+func (s *site) syncEach() {
+	for _, p := range s.phones {
 		before := p.Status().AsOf
 		s.eventually(func() string {
 			if st := p.Status(); st.AsOf > before && !st.Syncing {

@@ -47,6 +47,7 @@ type site struct {
 	t       testing.TB
 	kit     *kit.Kit
 	cfg     serverhost.Config
+	host    *serverhost.Host
 	api     *api
 	mux     *http.ServeMux
 	secrets map[token.Role]string
@@ -79,7 +80,7 @@ func (s *site) serve() {
 	running.Go(func() { check(host.Run(ctx)) })
 	s.stop = func() { cancel(); running.Wait() }
 	s.t.Cleanup(s.stop)
-	s.cfg.Listen = host.Address()
+	s.host, s.cfg.Listen = host, host.Address()
 	s.api, s.mux, s.secrets = newAPI(host, cases.NewIndex(host, host.Summaries, slog.New(slog.DiscardHandler)), slog.New(slog.DiscardHandler)), http.NewServeMux(), map[token.Role]string{}
 	s.api.waits = waits{server: time.Minute, whole: 50 * time.Millisecond, safe: time.Minute}
 	s.api.mount(s.mux)
