@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestAlerts(t *testing.T) {
@@ -89,7 +90,7 @@ func TestAlerts(t *testing.T) {
 			c.tell(s)
 			var got []string
 			for _, a := range patient(t, s, "P").Alerts {
-				got = append(got, a.Text)
+				got = append(got, english.Of(a.Text))
 			}
 			equal(t, "alerts", got, c.want)
 		})
@@ -136,7 +137,7 @@ func TestLacks(t *testing.T) {
 		for _, kind := range c.missing {
 			s.Write(41, "P", kind, "")
 		}
-		equal(t, "sentence", site(s).Lacks(patient(t, s, "P").Timeline, c.doubt), c.want)
+		equal(t, "sentence", english.Of(site(s).Lacks(patient(t, s, "P").Timeline, c.doubt)), c.want)
 	}
 }
 

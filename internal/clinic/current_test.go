@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 const yearMs = 365 * 24 * 3600 * 1000
@@ -20,7 +21,7 @@ func ago(s *clinictest.Story, d time.Duration) int64 { return s.Now.Add(-d).Unix
 
 func readings(p *clinic.Patient) (all []string) {
 	for _, sign := range p.Signs {
-		all = append(all, sign.Name+" "+sign.Value)
+		all = append(all, english.Of(sign.Name)+" "+sign.Value)
 	}
 	return all
 }
@@ -43,7 +44,7 @@ func TestCareThatWasDoneEarlierReplacesNothingLater(t *testing.T) {
 	s.Write(2, "P", "move", `{"ward":"2","at":%d}`, ago(s, 4*time.Hour))
 	s.Write(2, "G1", "blood_handover", `{"to":"theatre","at":%d}`, ago(s, time.Hour))
 	p := patient(t, s, "P")
-	equal(t, "state", []any{p.Triage.Category, p.Vitals.Text, p.Discharged, len(p.Alerts)}, []any{"red", "Vitals: BP 70/40", "transferred", 0})
+	equal(t, "state", []any{p.Triage.Category, english.Of(p.Vitals.Text), p.Discharged, len(p.Alerts)}, []any{"red", "Vitals: BP 70/40", "transferred", 0})
 	equal(t, "signs", readings(p), []string{"BP 70/40", "temp 37"})
 	equal(t, "the last line of history", p.Timeline[len(p.Timeline)-1].Kind, "move")
 	u := unit(t, s)

@@ -2,20 +2,21 @@ package clinic
 
 import (
 	"cmp"
-	"strconv"
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // wordings puts each known kind in one line.
-var wordings = map[string]func(*record.Record) string{
-	record.KindRegister:    describeRegister,
+var wordings = map[string]record.Describer{
+	record.KindRegister: func(r *record.Record) phrase.Phrase {
+		return phrase.Join(phrase.Colon, phrase.Say("register.title"), identity.Particulars(r))
+	},
 	record.KindFiling:      describeFiling,
 	record.KindSplit:       describeSplit,
 	record.KindVitals:      describeVitals,
@@ -24,49 +25,49 @@ var wordings = map[string]func(*record.Record) string{
 	record.KindSurgery:     describeSurgery,
 	record.KindAllergy:     drugs.DescribeAllergy,
 	record.KindTransfusion: blood.Describe,
-	record.KindTriage: func(r *record.Record) string {
-		return words.Joined(" ", "Triage", stays.Category(r), words.Bracketed(r.Field("scheme")))
+	record.KindTriage: func(r *record.Record) phrase.Phrase {
+		return phrase.Join(" ", phrase.Say("record.triage"), phrase.Term(stays.Category(r)), phrase.Bracketed(r.Field("scheme")))
 	},
-	record.KindNote: func(r *record.Record) string { return cmp.Or(r.Field("text"), "Note") },
-	record.KindMove: func(r *record.Record) string { return words.Capital(stays.PlaceInWords(r)) },
-	record.KindDischarge: func(r *record.Record) string {
-		return words.Joined(" ", words.Capital(stays.PlaceInWords(r)), words.Labelled("to", r.Field("to")))
+	record.KindNote: func(r *record.Record) phrase.Phrase {
+		return cmp.Or(phrase.Plain(r.Field("text")), phrase.Say("record.note"))
+	},
+	record.KindMove: func(r *record.Record) phrase.Phrase { return phrase.Capital(stays.PlaceInWords(r)) },
+	record.KindDischarge: func(r *record.Record) phrase.Phrase {
+		return phrase.Join(" ", phrase.Capital(stays.PlaceInWords(r)), phrase.Label("place.to", r.Field("to")))
 	},
 	record.KindBloodReceive:  blood.Describe,
 	record.KindBloodHandover: blood.Describe,
 	record.KindBloodReturn:   blood.Describe,
 	record.KindBloodDiscard:  blood.Describe,
-	record.KindCorrection:    func(r *record.Record) string { return words.Joined(": ", "Correction", r.Field("reason")) },
-	record.KindAcknowledge:   describeAcknowledgement,
-	record.KindMerge: func(r *record.Record) string {
+	record.KindCorrection:    func(r *record.Record) phrase.Phrase { return withReason(phrase.Say("record.correction"), r) },
+	record.KindAcknowledge: func(r *record.Record) phrase.Phrase {
+		return cmp.Or(phrase.Label("record.decided", r.Field("decision")), phrase.Say("record.acknowledged"))
+	},
+	record.KindMerge: func(r *record.Record) phrase.Phrase {
 		from, into := r.Merged()
-		return words.Joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
+		return withReason(phrase.Say("record.merged", "from", from, "into", into), r)
 	},
 }
 
 // Describe puts the record in one line of plain text.
-func Describe(r *record.Record) (line string) {
+func Describe(r *record.Record) (line phrase.Phrase) {
 	r.Closely(func() { line = describe(r) })
 	return line
 }
 
-func describe(r *record.Record) string {
+func describe(r *record.Record) phrase.Phrase {
 	if r.Missing {
-		return words.Capital(record.Noun(r.Kind).One) + " that has not arrived"
+		return phrase.Capital(phrase.Say("record.missing", "kind", record.Noun(r.Kind)))
 	}
 	describe, ok := wordings[r.Kind]
 	if !ok {
-		return words.Joined(". ", describeOther(r), r.Field("note"))
+		return phrase.Join(". ", describeOther(r), r.Field("note"))
 	}
 	doubts := doubtsOf(r)
 	if drugs.GivenAhead(r) {
-		doubts = append(doubts, "it is dated after it was written, so it counts from its writing")
+		doubts = append(doubts, phrase.Say("doubt.datedAhead"))
 	}
-	return words.Joined(". ", describe(r), stays.TicksInWords(r), unread(r), words.Labelled("Check:", words.Joined("; ", doubts...)), r.Field("note"))
-}
-
-func describeRegister(r *record.Record) string {
-	return words.Joined(": ", "Registered", identity.Particulars(r))
+	return phrase.Join(". ", describe(r), stays.TicksInWords(r), unread(r), phrase.Label("doubt.check", phrase.List(phrase.Semicolon, doubts)), r.Field("note"))
 }
 
 // ProcedureOf is what an operation was, in the app's field or in FHIR's.
@@ -74,25 +75,21 @@ func ProcedureOf(r *record.Record) string {
 	return cmp.Or(r.Field("procedure"), record.ConceptText(r.Get("code")))
 }
 
-func describeSurgery(r *record.Record) string {
-	title := "Surgery"
+func describeSurgery(r *record.Record) phrase.Phrase {
+	title := phrase.Say("surgery.title")
 	if r.Field("addendum_to") != "" {
-		title = "Surgery addendum"
+		title = phrase.Say("surgery.addendum")
 	}
-	return words.Joined(": ", title, words.Joined("; ",
-		words.Joined(" ", ProcedureOf(r), words.Bracketed(r.Field("side")), words.Bracketed(r.Unfinished())),
-		words.Labelled("for", r.Field("indication")),
+	return phrase.Join(phrase.Colon, title, phrase.Join(phrase.Semicolon,
+		phrase.Join(" ", ProcedureOf(r), phrase.Bracketed(phrase.Term(r.Field("side"))), phrase.Bracketed(r.Unfinished())),
+		phrase.Label("record.indication", r.Field("indication")),
 		r.Period(),
-		words.Labelled("findings:", r.Field("findings")),
-		words.Around("blood loss ", r.Field("blood_loss_ml"), " ml"),
-		words.Labelled("packs left in:", r.Field("packs_left")),
-		words.Labelled("planned return:", r.Field("planned_return")),
-		words.Labelled("anaesthesia:", r.Field("anaesthesia")),
-		words.Labelled("team:", r.Field("team"))))
-}
-
-func describeAcknowledgement(r *record.Record) string {
-	return cmp.Or(words.Labelled("Decided about a hazard:", r.Field("decision")), "Alert acknowledged")
+		phrase.Label("surgery.findings", r.Field("findings")),
+		phrase.Label("surgery.bloodLoss", r.Field("blood_loss_ml")),
+		phrase.Label("surgery.packsLeft", r.Field("packs_left")),
+		phrase.Label("surgery.plannedReturn", r.Field("planned_return")),
+		phrase.Label("surgery.anaesthesia", r.Field("anaesthesia")),
+		phrase.Label("surgery.team", r.Field("team"))))
 }
 
 // Timeline gives the records of an entity of any type, with corrections applied.
@@ -110,33 +107,29 @@ func (s Site) Describe(records []*record.Record) []*record.Record {
 	return records
 }
 
-func describeSplit(r *record.Record) string {
+func describeSplit(r *record.Record) phrase.Phrase {
 	from, into := r.Merged()
-	switch n := len(r.MovedRecords()); n {
-	case 0:
-		return words.Joined(": ", "Checked that no record of "+from+" belongs to "+into, r.Field("reason"))
-	case 1:
-		return words.Joined(": ", "Moved 1 record from "+from+" to "+into, r.Field("reason"))
-	default:
-		return words.Joined(": ", "Moved "+strconv.Itoa(n)+" records from "+from+" to "+into, r.Field("reason"))
+	if n := len(r.MovedRecords()); n > 0 {
+		return withReason(phrase.Say("record.split", "count", n, "from", from, "into", into), r)
 	}
+	return withReason(phrase.Say("record.splitNone", "from", from, "into", into), r)
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.
-func (s Site) Lacks(timeline []*record.Record, d record.Doubt) string {
+func (s Site) Lacks(timeline []*record.Record, d record.Doubt) phrase.Phrase {
 	return record.Site(s).Lacks(timeline, d)
 }
 
-func describeFiling(r *record.Record) string {
-	records := "1 record"
-	if n := len(r.MovedRecords()); n != 1 {
-		records = strconv.Itoa(n) + " records"
-	}
+func describeFiling(r *record.Record) phrase.Phrase {
 	switch r.Field("stay") {
 	case "":
-		return "Filed from To sort"
+		return phrase.Say("record.filed")
 	case stays.New:
-		return "Filed " + records + " as a new arrival"
+		return phrase.Say("record.filedNew", "count", len(r.MovedRecords()))
 	}
-	return "Filed " + records + " in a stay that was already on this chart"
+	return phrase.Say("record.filedOld", "count", len(r.MovedRecords()))
+}
+
+func withReason(line phrase.Phrase, r *record.Record) phrase.Phrase {
+	return phrase.Join(phrase.Colon, line, r.Field("reason"))
 }

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/service/english"
 )
 
 const (
@@ -46,7 +47,7 @@ func TestASlipInTheProductCodeIsStillTheSameBag(t *testing.T) {
 		s.Offline(3)
 		s.Write(1, redCells, "blood_receive", `{"group":"A+","product":"red_cells"}`)
 		check, _ := site(s).Blood().CheckTransfusion(slip, "O+", s.Now.UnixMilli())
-		mentions(t, slip, check.Warnings, "Not compatible")
+		mentions(t, slip, english.Each(check.Warnings), "Not compatible")
 
 		s.Write(2, "P "+slip, "transfusion", `{}`)
 		equal(t, slip+": the real bag", unitAs(t, s, redCells).Fate, "transfused")
@@ -93,13 +94,13 @@ func TestALabelThatFitsTwoBagsPutsBothInDoubt(t *testing.T) {
 	s.Write(1, "P", "register", `{"blood_group":"A+"}`)
 	equal(t, "a code cut short", unitAs(t, s, donation+"-E07").SameAs, plasma)
 	check, _ := site(s).Blood().CheckTransfusion(donation, "A+", 0)
-	mentions(t, "no code", check.Warnings, "If it is "+plasma+": Not compatible")
+	mentions(t, "no code", english.Each(check.Warnings), "If it is "+plasma+": Not compatible")
 
 	s.Write(1, "P "+donation, "transfusion", `{}`)
 	equal(t, "the label's alerts", openKinds(unitAs(t, s, donation).Alerts), []string{"label"})
 	equal(t, "the patient's", openKinds(patient(t, s, "P").Alerts), []string{"mismatch"})
 	for _, key := range []string{redCells, plasma} {
-		mentions(t, key, unitAs(t, s, key).Cautions(0), "may be the unit that was transfused (P)")
+		mentions(t, key, english.Each(unitAs(t, s, key).Cautions(0)), "may be the unit that was transfused (P)")
 	}
 }
 
@@ -112,7 +113,7 @@ func TestAnIncompatibilityThatShowsAfterwardsIsRaised(t *testing.T) {
 	s.Write(3, "P", "register", `{"blood_group":"O+"}`)
 	sum, _ := site(s).Summary("P")
 	equal(t, "on the board", openKinds(sum.Alerts), []string{"mismatch"})
-	mentions(t, "alert", []string{sum.Alerts[0].Text}, "the unit is A+ red cells and the patient is O+")
+	mentions(t, "alert", []string{english.Of(sum.Alerts[0].Text)}, "the unit is A+ red cells and the patient is O+")
 	s.Write(3, "P "+redCells, "correction", `{"target":%q}`, wrong)
 	equal(t, "once corrected", len(patient(t, s, "P").Alerts), 0)
 }
@@ -157,11 +158,11 @@ func TestWarningsAtTheFridge(t *testing.T) {
 	s.Write(1, "G1", "blood_receive", `{"expires":"2026-03-01"}`)
 	s.Write(1, "G1", "blood_handover", `{}`)
 	after := func(d time.Duration) int64 { return s.Now.Add(d).UnixMilli() }
-	equal(t, "on its last day", unit(t, s).ReturnWarnings(after(0)), []string{})
-	mentions(t, "too warm", unit(t, s).ReturnWarnings(after(time.Hour)), "should not go back")
+	equal(t, "on its last day", english.Each(unit(t, s).ReturnWarnings(after(0))), []string{})
+	mentions(t, "too warm", english.Each(unit(t, s).ReturnWarnings(after(time.Hour))), "should not go back")
 	s.Write(1, "G1", "blood_return", `{}`)
 	equal(t, "available until midnight", unit(t, s).Available(after(21*time.Hour)), true)
-	equal(t, "and after it", unit(t, s).Cautions(after(22*time.Hour)), []string{"This unit has expired."})
+	equal(t, "and after it", english.Each(unit(t, s).Cautions(after(22*time.Hour))), []string{"This unit has expired."})
 }
 
 func TestEachUnitOfOneTransfusionIsChecked(t *testing.T) {
@@ -174,7 +175,7 @@ func TestEachUnitOfOneTransfusionIsChecked(t *testing.T) {
 		s.Write(1, "P "+units, "transfusion", `{}`)
 		p := patient(t, s, "P")
 		equal(t, units, openKinds(p.Alerts), []string{"mismatch"})
-		equal(t, "its line", clinic.Describe(p.Timeline[1]), "Transfused unit "+strings.Replace(units, " ", " and ", 1)+" into P")
+		equal(t, "its line", english.Of(clinic.Describe(p.Timeline[1])), "Transfused unit "+strings.Replace(units, " ", " and ", 1)+" into P")
 
 		s.Write(2, "Q "+clashes, "transfusion", `{}`)
 		equal(t, units+", in two patients", slices.Contains(openKinds(patient(t, s, "P").Alerts), "unit"), true)

@@ -7,29 +7,31 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A likelyRange is where a number lies unless a finger slipped. It is wide: it does not judge a patient.
 type likelyRange struct {
-	field, name string
+	field       string
+	name        phrase.Phrase
 	least, most float64
 }
 
 var likelyRanges = map[string][]likelyRange{
 	record.KindVitals: {
-		{"pulse", "pulse", 0, 300},
-		{"systolic", "systolic", 0, 300},
-		{"diastolic", "diastolic", 0, 200},
-		{"resp", "resp", 0, 100},
-		{"spo2", "SpO2", 30, 100},
-		{"temp", "temp", 20, 45},
-		{"gcs", "GCS", 3, 15},
-		{"pain", "pain", 0, 10},
-		{"weight", "the weight in kg", 0.3, 400},
+		{"pulse", phrase.Say("sign.pulse"), 0, 300},
+		{"systolic", phrase.Say("doubt.systolic"), 0, 300},
+		{"diastolic", phrase.Say("doubt.diastolic"), 0, 200},
+		{"resp", phrase.Say("sign.resp"), 0, 100},
+		{"spo2", phrase.Say("sign.spo2"), 30, 100},
+		{"temp", phrase.Say("sign.temp"), 20, 45},
+		{"gcs", phrase.Say("sign.gcs"), 3, 15},
+		{"pain", phrase.Say("sign.pain"), 0, 10},
+		{"weight", phrase.Say("doubt.weight"), 0.3, 400},
 	},
-	record.KindTransfusion: {{"volume_ml", "the volume in ml", 0, 2000}},
-	record.KindOrder:       {{"every_h", "the interval in hours", 0, 720}},
-	record.KindSurgery:     {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
+	record.KindTransfusion: {{"volume_ml", phrase.Say("doubt.volume"), 0, 2000}},
+	record.KindOrder:       {{"every_h", phrase.Say("doubt.interval"), 0, 720}},
+	record.KindSurgery:     {{"blood_loss_ml", phrase.Say("doubt.bloodLoss"), 0, 50_000}, {"packs_left", phrase.Say("doubt.packs"), 0, 100}},
 }
 
 // excludes reports whether a record has the number, and it is out of range.
@@ -42,13 +44,13 @@ func (likely likelyRange) excludes(r *record.Record) (n float64, outside bool) {
 }
 
 // doubtsOf lists what can be read in a record, but is unlikely to be what was meant.
-func doubtsOf(r *record.Record) (doubts []string) {
+func doubtsOf(r *record.Record) (doubts []phrase.Phrase) {
 	for _, likely := range likelyRanges[r.Kind] {
 		if n, outside := likely.excludes(r); outside {
-			doubts = append(doubts, fmt.Sprintf("%s %v is outside %v to %v", likely.name, n, likely.least, likely.most))
+			doubts = append(doubts, phrase.Say("doubt.outside", "name", likely.name, "number", n, "least", likely.least, "most", likely.most))
 		}
 	}
-	var doubt string
+	var doubt phrase.Phrase
 	switch r.Kind {
 	case record.KindVitals:
 		doubt = pressureDoubt(r)
@@ -58,7 +60,7 @@ func doubtsOf(r *record.Record) (doubts []string) {
 		start, started := r.Moment("start")
 		end, ended := r.Moment("end")
 		if started && ended && end < start {
-			doubt = "it ends before it starts"
+			doubt = phrase.Say("doubt.endsFirst")
 		}
 	}
 	if doubt != "" {
@@ -67,11 +69,11 @@ func doubtsOf(r *record.Record) (doubts []string) {
 	return doubts
 }
 
-func pressureDoubt(r *record.Record) string {
+func pressureDoubt(r *record.Record) phrase.Phrase {
 	systolic, hasSystolic := r.Number("systolic")
 	diastolic, hasDiastolic := r.Number("diastolic")
 	if hasSystolic && hasDiastolic && diastolic >= systolic && diastolic > 0 {
-		return fmt.Sprintf("BP %v/%v does not have the higher number first", systolic, diastolic)
+		return phrase.Label("doubt.pressure", fmt.Sprintf("%v/%v", systolic, diastolic))
 	}
 	return ""
 }

@@ -4,6 +4,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // drugList folds the patient's orders, doses and allergies.
@@ -24,7 +25,7 @@ func (p *Patient) Doubt(d record.Doubt) {
 // weight gives the patient's latest weight in this stay, in kg, or zero.
 func (p person) weight() (kg float64) {
 	for _, sign := range signs(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))) {
-		if sign.Name == "weight (kg)" && !sign.Unlikely {
+		if sign.Name == phrase.Say("sign.weight") && !sign.Unlikely {
 			kg, _ = words.ParseNumber(sign.Value)
 		}
 	}

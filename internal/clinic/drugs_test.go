@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func warningsAt(t *testing.T, at clinic.Site, s *clinictest.Story, kind, body string, args ...any) string {
@@ -19,7 +20,7 @@ func warningsAt(t *testing.T, at clinic.Site, s *clinictest.Story, kind, body st
 	if err != nil {
 		t.Fatal(err)
 	}
-	return strings.Join(warnings, " ")
+	return strings.Join(english.Each(warnings), " ")
 }
 
 func warnings(t *testing.T, s *clinictest.Story, kind, body string, args ...any) string {
@@ -65,7 +66,7 @@ func TestASiteHasItsOwnClasses(t *testing.T) {
 	equal(t, "warning", warningsAt(t, own, s, "drug_dose", `{"drug":"chloroquine"}`),
 		"Allergic to quinine (rash). Chloroquine is in the same class: antimalarials.")
 	_, err := drugs.ParseTable("", "opioids: morphine\nquinine, chloroquine")
-	equal(t, "a bad table names its line", strings.HasPrefix(fmt.Sprint(err), "line 2"), true)
+	equal(t, "a bad table names its line", strings.HasPrefix(fmt.Sprint(english.Error(err)), "line 2"), true)
 }
 
 func TestADoseWarnsOfWhatHappenedWhileItsFormWasOpen(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 // lateGreen has a phone write green and ward B, and then red and ward C. The first two are stamped last.
@@ -128,7 +129,7 @@ func TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported(t *testi
 			importAsNew(s, func(seq uint32) bool { return lost>>(seq-1)&1 == 1 })
 			p := patient(t, s, "P")
 			alerted := func(remedy string) bool {
-				return slices.ContainsFunc(p.Alerts, func(a record.Alert) bool { return strings.HasPrefix(a.Remedy, remedy) })
+				return slices.ContainsFunc(p.Alerts, func(a record.Alert) bool { return strings.HasPrefix(english.Of(a.Remedy), remedy) })
 			}
 			if (p.Triage.Category != "red") != alerted("Triage again") || (p.Place.Ward != "C") != alerted("Record a move") {
 				t.Errorf("with %05b lost, and the clock set back %v, it is %s in %s, with %v", lost, setBack, p.Triage.Category, p.Place.Ward, p.Alerts)

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func TestGroupsAreReadAsLabelsWriteThem(t *testing.T) {
@@ -37,17 +38,17 @@ func TestAGroupNeverPassesForCompatibleUnread(t *testing.T) {
 		s := clinictest.New()
 		s.Write(1, "P", "register", `{"blood_group":%q}`, c.patient)
 		s.Write(1, "G1", "blood_receive", `{"group":%q}`, c.unit)
-		said := unit(t, s).Warnings(c.patient, 0)
+		said := english.Each(unit(t, s).Warnings(c.patient, 0))
 		s.Write(1, "P G1", "transfusion", `{}`)
 		p := patient(t, s, "P")
 		for _, a := range p.Alerts {
-			said = append(said, a.Text)
+			said = append(said, english.Of(a.Text))
 		}
 		if len(said) != 2*min(len(c.want), 1) || c.want != "" && strings.Count(strings.Join(said, ""), c.want) != 2 {
 			t.Errorf("%s into %s: the warning and the alert are %q", c.unit, c.patient, said)
 		}
 		for group, r := range map[string]*record.Record{c.patient: p.Timeline[0], c.unit: unit(t, s).Timeline[0]} {
-			equal(t, clinic.Describe(r), strings.Contains(clinic.Describe(r), "Not understood"), !blood.IsGroup(group))
+			equal(t, english.Of(clinic.Describe(r)), strings.Contains(english.Of(clinic.Describe(r)), "Not understood"), !blood.IsGroup(group))
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 // respell changes the last write's first entity to one that Story.Write cannot name.
@@ -196,7 +197,7 @@ func TestARegistrationCanEmptyAField(t *testing.T) {
 	s.Write(2, "P", "register", `{"clear":["age","blood_group"],"name":null}`)
 	p := patient(t, s, "P")
 	equal(t, "identity", p.Identity, identity.Identity{Name: "Imani"})
-	equal(t, "line", clinic.Describe(p.Timeline[1]), "Registered: removed: age, blood group")
+	equal(t, "line", english.Of(clinic.Describe(p.Timeline[1])), "Registered: removed: age, blood group")
 }
 
 func TestUndoingAMergeAsksWhoseTheLaterRecordsAre(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func TestANewOrderKnowsTheLastDoseOfItsDrug(t *testing.T) {
@@ -126,7 +127,7 @@ func TestADoseThatIsDatedInTheFutureDoesNotHoldUpItsCourse(t *testing.T) {
 	s.Write(1, "P", "drug_dose", `{"order":%q,"at":%d}`, order, typed.Add(23*time.Hour).UnixMilli())
 	p := patient(t, s, "P")
 	equal(t, "due", p.Orders[0].DueAt, typed.Add(6*time.Hour).UnixMilli())
-	mentions(t, "its line", []string{clinic.Describe(p.Timeline[1])}, "Check: it is dated after it was written")
+	mentions(t, "its line", []string{english.Of(clinic.Describe(p.Timeline[1]))}, "Check: it is dated after it was written")
 
 	withheld := typed.Add(6 * time.Hour)
 	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false,"at":%d}`, order, withheld.UnixMilli())

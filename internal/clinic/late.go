@@ -3,12 +3,12 @@ package clinic
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // lateArrivals raises doses and allergies that others may have acted without.
@@ -26,9 +26,9 @@ func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History, list *
 	for _, r := range late {
 		switch {
 		case r.Kind == record.KindAllergy:
-			in.Raise(record.AlertLate, "Arrived late", record.History{r}, Describe)
+			in.Raise(record.AlertLate, phrase.Say("alert.late"), record.History{r}, Describe)
 		case in.Site.EachLateDose || isOpen[r] && !shared:
-			in.Raise(record.AlertLate, "Arrived late", record.History{r}, Describe).Acknowledged = !isOpen[r]
+			in.Raise(record.AlertLate, phrase.Say("alert.late"), record.History{r}, Describe).Acknowledged = !isOpen[r]
 		}
 	}
 }
@@ -134,11 +134,8 @@ func raiseShared(in *record.Inbox, open []record.History) {
 		size[course[0]] = len(course)
 		total += len(course)
 	}
-	a := in.Raise(record.AlertLate, strconv.Itoa(total)+" doses arrived late", latest, func(r *record.Record) string {
-		if size[r] == 1 {
-			return drugs.DescribeDose(r)
-		}
-		return drugs.DescribeDose(r) + " (the last of " + strconv.Itoa(size[r]) + ")"
+	a := in.Raise(record.AlertLate, phrase.Say("alert.lateDoses", "count", total), latest, func(r *record.Record) phrase.Phrase {
+		return phrase.Join(" ", drugs.DescribeDose(r), phrase.When(size[r] > 1, phrase.Say("alert.lastOf", "count", size[r])))
 	})
 	a.ID += record.AndEarlier
 	a.Acknowledged = false

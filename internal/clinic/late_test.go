@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/service/english"
 )
 
 // writeLate has phone 1 write some bodies of a kind, each of which takes an hour to reach the server.
@@ -20,7 +21,7 @@ func openTexts(site clinic.Site) (texts []string) {
 	sum, _ := site.Summary("P")
 	for _, a := range sum.Alerts {
 		if !a.Acknowledged {
-			texts = append(texts, a.Text)
+			texts = append(texts, english.Of(a.Text))
 		}
 	}
 	return texts

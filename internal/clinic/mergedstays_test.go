@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/service/english"
 )
 
 func TestMergingADischargedDuplicateLeavesAReturnedPatientInCare(t *testing.T) {
@@ -125,7 +126,7 @@ func TestADeathAndALackOfAllergiesAreReadInOtherWords(t *testing.T) {
 	s.Write(0, "P", "surgery", `{"resourceType":"Procedure","code":{"text":"laparotomy"}}`)
 	p := patient(t, s, "P")
 	equal(t, "allergies", len(p.Allergies), 0)
-	mentions(t, "an operation's code", []string{clinic.Describe(p.Timeline[1])}, "laparotomy")
+	mentions(t, "an operation's code", []string{english.Of(clinic.Describe(p.Timeline[1]))}, "laparotomy")
 }
 
 func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/service/english"
 )
 
 func TestANumberIsReadAsMeantOrRefused(t *testing.T) {
@@ -21,7 +22,7 @@ func TestANumberIsReadAsMeantOrRefused(t *testing.T) {
 		n, err := words.ParseNumber(typed)
 		got := fmt.Sprint(n)
 		if err != nil {
-			got = err.Error()
+			got = english.Error(err).Error()
 		}
 		equal(t, typed, got, want)
 	}
@@ -40,7 +41,7 @@ func TestWhatIsUnlikelyIsQuestionedAndKept(t *testing.T) {
 		s := clinictest.New()
 		equal(t, "warning", warnings(t, s, c.kind, "%s", c.body), "Check: "+c.doubt+".")
 		s.Write(1, "P", c.kind, "%s", c.body)
-		equal(t, "line", clinic.Describe(patient(t, s, "P").Timeline[0]), c.line+". Check: "+c.doubt)
+		equal(t, "line", english.Of(clinic.Describe(patient(t, s, "P").Timeline[0])), c.line+". Check: "+c.doubt)
 	}
 	equal(t, "an arrest", warnings(t, clinictest.New(), "vitals", `{"pulse":0,"systolic":0,"diastolic":0,"gcs":3}`), "")
 }
@@ -51,5 +52,5 @@ func TestASurgeryShowsItsStartAndEndInTheSitesZone(t *testing.T) {
 	east := site(s)
 	east.Zone = time.FixedZone("EAT", 3*3600)
 	p, _ := east.Patient("P")
-	equal(t, "line", p.Surgeries[0].Text, "Surgery: laparotomy; from 1 Mar 2026 03:10 to 04:45 EAT")
+	equal(t, "line", english.Of(p.Surgeries[0].Text), "Surgery: laparotomy; from 1 Mar 2026 03:10 to 04:45 EAT")
 }

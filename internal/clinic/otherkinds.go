@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // gistFields are where free-text records and FHIR resources usually say what they are about.
@@ -18,7 +19,7 @@ var gistFields = []string{"code", "vaccineCode", "type.0", "description", "categ
 var unsaidFields = []string{"at", "by", "recorder", "note", "stay"}
 
 // describeOther puts in words a record of a kind that the fold does not know, such as a laboratory's result.
-func describeOther(r *record.Record) string {
+func describeOther(r *record.Record) phrase.Phrase {
 	gist := r.Field(gistFields...)
 	switch {
 	case r.Field("resourceType") != "":
@@ -30,7 +31,7 @@ func describeOther(r *record.Record) string {
 	case r.Field("picture") == "": // a photo's other fields only say where its picture is
 		gist = words.Joined(", ", words.Joined(" ", gist, fhirValue(gjson.ParseBytes(r.Body))), otherFields(r, gist))
 	}
-	return words.Joined(": ", words.Capital(words.Spaced(r.Kind)), gist)
+	return phrase.Join(phrase.Colon, phrase.Capital(phrase.Term(words.Spaced(r.Kind))), gist)
 }
 
 const mostFieldsSaid = 16

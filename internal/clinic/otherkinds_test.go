@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/service/english"
 )
 
 func TestARecordOfAnotherKindShowsItsValues(t *testing.T) {
@@ -18,6 +19,6 @@ func TestARecordOfAnotherKindShowsItsValues(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(0, "P", "lab", "%s", body)
-		equal(t, "its line", clinic.Describe(patient(t, s, "P").Timeline[0]), want)
+		equal(t, "its line", english.Of(clinic.Describe(patient(t, s, "P").Timeline[0])), want)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func site(s *clinictest.Story) clinic.Site {
@@ -51,7 +52,7 @@ func TestAStayFoldsIntoCurrentState(t *testing.T) {
 	equal(t, "triage", p.Triage.Category, "yellow")
 	equal(t, "place", p.Place, stays.Place{Ward: "3", Bed: "9"})
 	equal(t, "allergy", p.Allergies[0].Substance, "penicillin")
-	equal(t, "vitals", p.Vitals.Text, "Vitals: pulse 96, BP 110/70")
+	equal(t, "vitals", english.Of(p.Vitals.Text), "Vitals: pulse 96, BP 110/70")
 	equal(t, "alerts", len(p.Alerts), 0)
 
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
@@ -229,7 +230,7 @@ func TestFHIRBodiesAreRead(t *testing.T) {
 	equal(t, "name", p.Name, "Ada N Okoro")
 	equal(t, "allergy", p.Allergies[0].Substance, "Peanut")
 	equal(t, "order", p.Orders[0].Drug+fmt.Sprint(" ", p.Orders[0].Stopped), "Aspirin true")
-	equal(t, "text", clinic.Describe(p.Timeline[3]), "Observation: Height 166.5 cm")
+	equal(t, "text", english.Of(clinic.Describe(p.Timeline[3])), "Observation: Height 166.5 cm")
 }
 
 func FuzzAnyBodyFolds(f *testing.F) {

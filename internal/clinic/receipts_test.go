@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
@@ -19,7 +20,7 @@ func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
 			s.Write(1, "G1", "blood_receive", bodies[0])
 			s.Write(2, "G1", "blood_receive", bodies[1])
 			equal(t, other, openKinds(unit(t, s).Alerts), []string{record.AlertReceipt})
-			mentions(t, other, unit(t, s).Warnings("O-", s.Now.UnixMilli()), caution)
+			mentions(t, other, english.Each(unit(t, s).Warnings("O-", s.Now.UnixMilli())), caution)
 			s.Write(3, "G1", "blood_receive", fresh)
 			equal(t, "settled", []any{len(unit(t, s).Alerts), unit(t, s).Available(s.Now.UnixMilli())}, []any{0, true})
 		}

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/service/english"
 )
 
 const day = 24 * time.Hour
@@ -215,7 +216,7 @@ func TestAStruckOperationTakesItsAddenda(t *testing.T) {
 	equal(t, "notes", len(patient(t, s, "P").Surgeries), 2)
 	s.Write(1, "P", "correction", `{"target":%q}`, operation)
 	equal(t, "once it is struck", len(patient(t, s, "P").Surgeries), 0)
-	equal(t, "its line stays", strings.Contains(clinic.Describe(patient(t, s, "P").Timeline[6]), "addendum"), true)
+	equal(t, "its line stays", strings.Contains(english.Of(clinic.Describe(patient(t, s, "P").Timeline[6])), "addendum"), true)
 }
 
 func TestAnUnknownPatientsGuessedAgeReplacesNoKnownOne(t *testing.T) {

@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
 )
 
 // History is in the order of terms. That is not the order of writing where two servers led at once, or one's clock was
 // wrong. This file says what is known of the order of two records in different terms.
 
-const twoServers = "Two servers took these, so it is not certain which is the later"
+var twoServers = phrase.Say("alert.twoServers")
 
 // vitalsInDoubt raises the latest reading of each sign, if another term has one that could be later.
 func vitalsInDoubt(in *record.Inbox, k record.Knowledge, vitals record.History) {
@@ -37,7 +38,7 @@ func detailsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
 	band := registrations.Last().Band()
 	registrations = slices.DeleteFunc(registrations, func(r *record.Record) bool { return r.Band() != band })
 	if doubted := k.InDoubt(registrations, givenOrCleared("complaint"), givenOrCleared("alias")); len(doubted) > 0 {
-		in.Raise(record.AlertOrder, twoServers, doubted, Describe).Remedy = "Record what is right under Details to settle it."
+		in.Raise(record.AlertOrder, twoServers, doubted, Describe).Remedy = phrase.Say("remedy.details")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
@@ -22,7 +23,7 @@ func TestEachRemedySettlesDetailsThatTwoServersTook(t *testing.T) {
 		s.Write(2, "P", "register", "%s", c.second)
 		alerts := patient(t, s, "P").Alerts
 		equal(t, "raised", openKinds(alerts), []string{c.alert})
-		mentions(t, "its remedy", []string{alerts[0].Remedy}, c.remedy)
+		mentions(t, "its remedy", []string{english.Of(alerts[0].Remedy)}, c.remedy)
 		s.Now = s.Now.Add(2 * time.Hour)
 		s.Write(3, "P", c.kind, "%s", c.body)
 		equal(t, "after "+c.body, len(patient(t, s, "P").Alerts), 0)

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/service/english"
 )
 
 func unit(t *testing.T, s *clinictest.Story) *blood.Unit {
@@ -30,7 +31,7 @@ func TestAUnitsJourney(t *testing.T) {
 	s.Write(2, "G1", "blood_return", `{}`)
 	s.Offline(3)
 	s.Write(2, "G1", "blood_handover", `{"to":"ward 1"}`)
-	equal(t, "warnings a day later", unit(t, s).Warnings("A+", s.Now.Add(24*time.Hour).UnixMilli()), []string{
+	equal(t, "warnings a day later", english.Each(unit(t, s).Warnings("A+", s.Now.Add(24*time.Hour).UnixMilli())), []string{
 		"This unit has expired.",
 		"This unit was out for over 30 minutes before it went back to stock.",
 		"This unit has been out of the cold store for over 4 hours.",
@@ -87,7 +88,7 @@ func TestNoOtherProductPassesForRedCells(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "G1", "blood_receive", `{"group":"O-","product":%q}`, product)
-		equal(t, product, unit(t, s).Warnings("A+", 0), want)
+		equal(t, product, english.Each(unit(t, s).Warnings("A+", 0)), want)
 	}
 }
 
@@ -117,7 +118,7 @@ func TestAProcedureThatWasNotDoneUsesNoUnit(t *testing.T) {
 		u, err := site(s).Blood().Unit("G1")
 		p := patient(t, s, "P")
 		equal(t, status, []any{err, u.Fate, len(p.Alerts), len(p.Transfusions), len(p.Surgeries)}, []any{nil, "in_stock", 0, 0, 0})
-		mentions(t, "its line", []string{clinic.Describe(p.Timeline[1])}, "Not transfused")
+		mentions(t, "its line", []string{english.Of(clinic.Describe(p.Timeline[1]))}, "Not transfused")
 	}
 }
 

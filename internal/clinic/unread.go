@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // forms has each kind's fields that are more than text. Any kind may have atForm too.
@@ -30,7 +31,7 @@ var crucialTexts = map[string][]string{
 }
 
 // unread lists the fields that are there but not understood, so that a person can read them instead.
-func unread(r *record.Record) string {
+func unread(r *record.Record) phrase.Phrase {
 	var parts []string
 	check := func(f record.Form) {
 		if written := r.Misfit(f); written != "" {
@@ -45,5 +46,5 @@ func unread(r *record.Record) string {
 			check(record.Form{Field: field, Fits: record.IsText})
 		}
 	}
-	return words.Labelled("Not understood:", words.Joined(", ", append(parts, r.UnreadTime())...))
+	return phrase.Label("record.notUnderstood", words.Joined(", ", append(parts, r.UnreadTime())...))
 }

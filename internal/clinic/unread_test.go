@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func TestALineSaysWhatWasNotUnderstood(t *testing.T) {
@@ -26,13 +27,13 @@ func TestALineSaysWhatWasNotUnderstood(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "P", c.kind, "%s", c.body)
-		equal(t, c.body, clinic.Describe(record.NewRecord(&s.Entries[0])), c.want)
+		equal(t, c.body, english.Of(clinic.Describe(record.NewRecord(&s.Entries[0]))), c.want)
 	}
 }
 
 func TestAUnitThatCannotBeCheckedIsNotCalledFine(t *testing.T) {
 	warnings := func(s *clinictest.Story) string {
-		return strings.Join(unit(t, s).Warnings("O-", s.Now.UnixMilli()), " ")
+		return strings.Join(english.Each(unit(t, s).Warnings("O-", s.Now.UnixMilli())), " ")
 	}
 	for _, c := range []struct{ kind, body, want string }{
 		{"blood_receive", `{"expires":"01/02/2026"}`, "expiry (01/02/2026) was not understood"},

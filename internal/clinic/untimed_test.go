@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/service/english"
 )
 
 func TestADosesTimeIsReadOrRaised(t *testing.T) {
@@ -22,5 +23,5 @@ func TestAFHIRDoseWhoseTimeHasNoZoneIsUntimed(t *testing.T) {
 	s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","effectiveDateTime":"2026-02-28T15:00:00"}`)
 	p := patient(t, s, "P")
 	equal(t, "alerts", alertKinds(p), []string{"untimed"})
-	mentions(t, "its line", []string{clinic.Describe(p.Timeline[0])}, "Not understood: effectiveDateTime 2026-02-28T15:00:00")
+	mentions(t, "its line", []string{english.Of(clinic.Describe(p.Timeline[0]))}, "Not understood: effectiveDateTime 2026-02-28T15:00:00")
 }

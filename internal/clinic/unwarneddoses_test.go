@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/service/english"
 )
 
 func TestAnAllergyToAClassWarnsInTheSingularToo(t *testing.T) {
@@ -75,7 +76,7 @@ func TestAFHIRAllergyWarnsWhereverItNamesItsSubstance(t *testing.T) {
 		s := clinictest.New()
 		s.Write(0, "P", "allergy", `{"resourceType":"AllergyIntolerance",%s}`, fields)
 		mentions(t, fields, []string{warnings(t, s, "drug_dose", `{"drug":"amoxicillin"}`)}, "Allergic to Penicillin")
-		mentions(t, "its line", []string{clinic.Describe(patient(t, s, "P").Timeline[0])}, "Allergy: Penicillin")
+		mentions(t, "its line", []string{english.Of(clinic.Describe(patient(t, s, "P").Timeline[0]))}, "Allergy: Penicillin")
 	}
 }
 

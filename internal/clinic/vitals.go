@@ -4,16 +4,16 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Sign is the latest reading of one vital sign.
 type Sign struct {
-	Name   string   `json:"name"`  // pulse, BP, resp, SpO2, temp, GCS, pain or weight
-	Value  string   `json:"value"` // as it was written
-	At     int64    `json:"at"`
-	Record event.ID `json:"record"`
+	Name   phrase.Phrase `json:"name"`  // pulse, BP, resp, SpO2, temp, GCS, pain or weight
+	Value  string        `json:"value"` // as it was written
+	At     int64         `json:"at"`
+	Record event.ID      `json:"record"`
 	// Unlikely is set on a reading that is probably a slip of the finger.
 	Unlikely bool `json:"unlikely,omitempty"`
 }
@@ -40,10 +40,12 @@ func signs(vitals record.History) []Sign {
 	return found
 }
 
-func describeVitals(r *record.Record) string {
-	var readings []string
+func describeVitals(r *record.Record) phrase.Phrase {
+	var readings []phrase.Phrase
 	for _, m := range record.Measures {
-		readings = append(readings, words.Labelled(m.Name, m.In(r)))
+		if value := m.In(r); value != "" {
+			readings = append(readings, m.Name+" "+phrase.Plain(value))
+		}
 	}
-	return words.Joined(": ", "Vitals", words.Joined(", ", readings...))
+	return phrase.Join(phrase.Colon, phrase.Say("record.vitals"), phrase.List(phrase.Comma, readings))
 }

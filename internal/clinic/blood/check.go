@@ -6,14 +6,14 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Check is the key to write under for a label that was typed or scanned, and the reasons to look at the bag again.
 type Check struct {
-	Key      string   `json:"key"`
-	Warnings []string `json:"warnings"`
+	Key      string          `json:"key"`
+	Warnings []phrase.Phrase `json:"warnings"`
 }
 
 // UnitKey gives the key that a label names. See UnitKeyOf.
@@ -29,9 +29,9 @@ func (s Site) knows(key string) bool {
 // CheckTransfusion gives the reasons not to give the bag with a label to a patient of a blood group, at a time.
 // A label that is merely short for a bag's becomes that bag's. Any other is kept, since it may prove to be another bag.
 func (s Site) CheckTransfusion(key, patientGroup string, now int64) (Check, error) {
-	check := Check{Key: key, Warnings: []string{}}
+	check := Check{Key: key, Warnings: []phrase.Phrase{}}
 	if number := key[:max(strings.LastIndexByte(key, '-'), 0)]; !s.knows(key) && s.knows(number) { // a site's own number
-		check.Warnings = append(check.Warnings, "No unit was received as "+key+", so this is taken to be "+number+". If the bag is another, receive it first.")
+		check.Warnings = append(check.Warnings, phrase.Say("label.takenForNumber", "label", key, "unit", number))
 		check.Key, key = number, number
 	}
 	d, err := s.donation(key)
@@ -43,21 +43,20 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64) (Check, erro
 	switch {
 	case len(b.candidates) > 0:
 		meant = b.candidates
-		check.Warnings = append(check.Warnings, "This label could be "+inWords(meant)+". Give the bag's product code.")
+		check.Warnings = append(check.Warnings, phrase.Say("label.couldBe", "units", inWords(meant)))
 	case labelOf(key).shortFor(b.label):
 		check.Key = b.key
 		if b.code == "" && len(d) > 1 { // it may be another of the donation, whose code was left out
-			check.Warnings = append(check.Warnings, "This is taken to be "+b.inWords()+". Give its product code if the bag is another.")
+			check.Warnings = append(check.Warnings, phrase.Say("label.short", "unit", b.inWords()))
 		}
 	default:
-		check.Warnings = append(check.Warnings, "No unit was received as "+key+", so this is taken to be "+b.inWords()+
-			". Check the product code. If the bag is another, receive it first.")
+		check.Warnings = append(check.Warnings, phrase.Say("label.takenForBag", "label", key, "unit", b.inWords()))
 	}
-	var reasons []string // about a bag that is known, which matter more than its label, and so come first
+	var reasons []phrase.Phrase // about a bag that is known, which matter more than its label, and so come first
 	for _, one := range meant {
 		for _, warning := range s.unit(one).Warnings(patientGroup, now) {
 			if len(meant) > 1 {
-				check.Warnings = append(check.Warnings, "If it is "+one.key+": "+warning)
+				check.Warnings = append(check.Warnings, phrase.Say("label.ifItIs", "unit", one.key, "warning", warning))
 			} else {
 				reasons = append(reasons, warning)
 			}
@@ -74,24 +73,23 @@ func (s Site) CheckReceipt(key, product string, expires, now int64) (Check, erro
 	if err != nil {
 		return Check{}, err
 	}
-	check := Check{Key: key, Warnings: []string{}}
+	check := Check{Key: key, Warnings: []phrase.Phrase{}}
 	if expires != 0 && now > expires {
 		check.Warnings = append(check.Warnings, hasExpired)
 	}
 	own := labelOf(key)
 	if own.code != "" && !own.whole() {
-		check.Warnings = append(check.Warnings, own.code+" is not a whole product code, such as E0336V00. "+
-			"Scan the bar code at the bottom left of the label.")
+		check.Warnings = append(check.Warnings, phrase.Label("label.partCode", own.code))
 	}
 	for _, b := range d {
 		sameProduct := cmp.Or(b.product, product) == cmp.Or(product, b.product)
 		switch {
 		case !b.received:
 		case own == b.label || sameProduct && (!own.whole() || !b.whole()):
-			check.Warnings = append(check.Warnings, words.Joined(" ", b.inWords()+" was received already, and this would change that unit.",
-				s.unit(b).used(), "For another product of the same donation, give its whole product code."))
+			check.Warnings = append(check.Warnings, phrase.Join(" ", phrase.Say("label.receivedAlready", "unit", b.inWords()),
+				s.unit(b).used(), phrase.Say("label.anotherProduct")))
 		case product != "" && product == b.product:
-			check.Warnings = append(check.Warnings, b.inWords()+" is of the same donation and product. Be sure that this is another bag.")
+			check.Warnings = append(check.Warnings, phrase.Say("label.sameProduct", "unit", b.inWords()))
 		}
 	}
 	return check, nil

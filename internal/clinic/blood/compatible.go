@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"strings"
 
-	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A fault is one reason why a unit may harm a patient.
 type fault struct {
 	cause string // one word, which tells it from the unit's other faults
-	text  string
+	text  phrase.Phrase
 }
 
 // clashes says why a unit's group does not suit a patient's, or that one of them cannot be read. A unit whose product
@@ -20,21 +20,21 @@ func clashes(unitGroup, products, patientGroup string) (faults []fault) {
 	patient, patientKnown := parseGroup(patientGroup)
 	switch {
 	case unreadGroup(unitGroup):
-		return []fault{{"unread", "This unit's group (" + unitGroup + ") was not understood, so it may not suit the patient."}}
+		return []fault{{"unread", phrase.Label("group.unitUnread", unitGroup)}}
 	case unitKnown && unreadGroup(patientGroup) && !suitsEveryone(unitGroup, products):
-		return []fault{{"unread", "The patient's group (" + patientGroup + ") was not understood, so this unit may not suit them."}}
+		return []fault{{"unread", phrase.Label("group.patientUnread", patientGroup)}}
 	case !unitKnown || !patientKnown:
 		return nil
 	}
 	for product := range strings.SplitSeq(products, eitherProduct) {
 		cells, plasma := carries(product)
 		if cells && unit.antigens&^patient.antigens != 0 || plasma && patient.antigens&^unit.antigens != 0 {
-			contents := unitGroup + " " + words.Spaced(cmp.Or(product, "red cells"))
-			return []fault{{"abo", "Not compatible: the unit is " + contents + " and the patient is " + patientGroup + "."}}
+			contents := phrase.Join(" ", unitGroup, productInWords(cmp.Or(product, "red_cells")))
+			return []fault{{"abo", phrase.Say("group.incompatible", "unit", contents, "patient", patientGroup)}}
 		}
 	}
 	if products != "plasma" && !unit.negative && !patient.positive {
-		return []fault{{"rhd", "RhD: the unit is " + unitGroup + " and the patient is " + patientGroup + ". Give RhD negative if there is any."}}
+		return []fault{{"rhd", phrase.Say("group.rhesus", "unit", unitGroup, "patient", patientGroup)}}
 	}
 	return nil
 }

@@ -1,37 +1,46 @@
 package blood
 
 import (
+	"strings"
+
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // Describe puts a record of a unit's custody in one line.
-func Describe(r *record.Record) string {
-	keptIn := words.Labelled("kept in", r.Field("holder"))
+func Describe(r *record.Record) phrase.Phrase {
+	keptIn := phrase.Label("blood.keptIn", r.Field("holder"))
 	switch r.Kind {
 	case record.KindBloodReceive:
-		received := words.Joined(" ", "Received", groupOf(r), words.Spaced(r.Field("product")))
-		return words.Joined(", ", received, words.Labelled("expires", expiryInWords(r)), keptIn)
+		received := phrase.Join(" ", phrase.Say("blood.received"), groupOf(r), productInWords(r.Field("product")))
+		return phrase.Join(phrase.Comma, received, phrase.Label("blood.expires", expiryInWords(r)), keptIn)
 	case record.KindBloodHandover:
-		return words.Joined(" ", "Handed over", words.Labelled("to", r.Field("to")))
+		return phrase.Join(" ", phrase.Say("blood.handedOver"), phrase.Label("blood.to", r.Field("to")))
 	case record.KindBloodReturn:
-		return words.Joined(", ", "Back in stock", keptIn)
+		return phrase.Join(phrase.Comma, phrase.Say("blood.back"), keptIn)
 	case record.KindBloodDiscard:
-		return words.Joined(": ", "Discarded", r.Field("reason"))
+		return phrase.Join(phrase.Colon, phrase.Say("blood.discarded"), r.Field("reason"))
 	}
 	return describeTransfusion(r)
 }
 
-func describeTransfusion(r *record.Record) string {
-	verb := "Transfused"
+func describeTransfusion(r *record.Record) phrase.Phrase {
+	verb := phrase.Say("blood.transfused")
 	if r.NotDone() {
-		verb = "Not transfused:"
+		verb = phrase.Say("blood.notTransfused")
 	}
-	var emergency string
-	if r.Field("emergency") == "true" {
-		emergency = "emergency release"
+	units := phrase.Label("blood.unit", phrase.List(phrase.And, r.Units()))
+	given := phrase.Join(" ", verb, units, phrase.Label("blood.into", r.Key(record.PatientType)), phrase.Bracketed(r.Unfinished()))
+	emergency := phrase.When(r.Field("emergency") == "true", phrase.Say("blood.emergency"))
+	return phrase.Join(phrase.Comma, given, phrase.Label("blood.volume", r.Field("volume_ml")), emergency, phrase.Label("blood.reaction", r.Field("reaction")))
+}
+
+// productInWords names a product, or each that a unit may be.
+func productInWords(products string) phrase.Phrase {
+	var each []phrase.Phrase
+	for product := range strings.SplitSeq(products, eitherProduct) {
+		each = append(each, phrase.Term(words.Spaced(product)))
 	}
-	units := words.Labelled("unit", words.Joined(" and ", r.Units()...))
-	given := words.Joined(" ", verb, units, words.Labelled("into", r.Key(record.PatientType)), words.Bracketed(r.Unfinished()))
-	return words.Joined(", ", given, words.Around("", r.Field("volume_ml"), " ml"), emergency, words.Labelled("reaction:", r.Field("reaction")))
+	return phrase.List(phrase.Or, each)
 }

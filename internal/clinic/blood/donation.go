@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A bag is one real unit: the records of its own label, and of every label that was a slip for it.
@@ -158,43 +158,41 @@ func (b *bag) keys() (keys []string) {
 }
 
 // inWords gives words such as "G123498654321-E0336V00 (O- red cells)".
-func (b *bag) inWords() string {
-	return words.Joined(" ", b.key, words.Bracketed(words.Joined(" ", b.group, words.Spaced(b.product))))
+func (b *bag) inWords() phrase.Phrase {
+	return phrase.Join(" ", b.key, phrase.Bracketed(phrase.Join(" ", b.group, productInWords(b.product))))
 }
 
-func inWords(bags []*bag) string {
-	var each []string
+func inWords(bags []*bag) phrase.Phrase {
+	var each []phrase.Phrase
 	for _, b := range bags {
 		each = append(each, b.inWords())
 	}
-	return words.Joined(" or ", each...)
+	return phrase.List(phrase.Or, each)
 }
 
 // doubtfulLabels raises the records whose label was not the bag's, and was not merely short for it either.
 func doubtfulLabels(in *record.Inbox, b *bag) {
 	for _, slip := range b.slips {
 		if len(slip.own) > 0 && !slip.shortFor(b.label) && !b.shortFor(slip.label) {
-			in.Raise(record.AlertLabel, "Label "+slip.key+" is taken to be "+b.inWords()+
-				". If it is another bag, receive that under its own product code", slip.own, Describe)
+			in.Raise(record.AlertLabel, phrase.Say("alert.labelSlip", "label", slip.key, "unit", b.inWords()), slip.own, Describe)
 		}
 	}
 	if len(b.candidates) > 0 && len(b.own) > 0 {
-		in.Raise(record.AlertLabel, "Label "+b.key+" could be "+inWords(b.candidates)+
-			". Correct its records, and write them again with the bag's product code", b.own, Describe)
+		in.Raise(record.AlertLabel, phrase.Say("alert.labelCouldBe", "label", b.key, "units", inWords(b.candidates)), b.own, Describe)
 	}
 }
 
 // maybeUsed gives the records that took a bag out of stock under a label that could be this one's.
-func (b *bag) maybeUsed() (words []string) {
+func (b *bag) maybeUsed() (words []phrase.Phrase) {
 	for _, claimant := range b.claimants {
 		words = append(words, claimant.usesInWords()...)
 	}
 	return words
 }
 
-func (b *bag) usesInWords() (words []string) {
+func (b *bag) usesInWords() (words []phrase.Phrase) {
 	for _, r := range b.own.Of(record.KindTransfusion, record.KindBloodDiscard) {
-		words = append(words, whose(r)+" under the label "+b.key)
+		words = append(words, phrase.Say("label.usedUnder", "use", whose(r), "label", b.key))
 	}
 	return words
 }

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // Review holds each of a patient's transfusions against the charts of its units, and raises the hazards that they show.
@@ -72,8 +73,8 @@ func (v review) transfusion(r *record.Record, units []*Unit) {
 	notStruckOn := func(u *Unit) bool { return !u.given[r.ID].struck }
 	switch {
 	case r.Struck && slices.ContainsFunc(units, standsOn):
-		alert := v.in.Raise(record.AlertHolder, "This transfusion is corrected here, but still stands on its unit", record.History{r}, Describe)
-		alert.Remedy = "Correct it on the unit's chart to settle it."
+		alert := v.in.Raise(record.AlertHolder, phrase.Say("alert.standsOnUnit"), record.History{r}, Describe)
+		alert.Remedy = phrase.Say("remedy.onUnit")
 	case len(units) > 0 && !slices.ContainsFunc(units, notStruckOn):
 		r.Struck = true
 	case r.Stands():
@@ -94,7 +95,8 @@ func (v review) raise(kind string, faults []fault, transfusion *record.Record) {
 	if len(faults) == 0 {
 		return
 	}
-	var causes, texts []string
+	var causes []string
+	var texts []phrase.Phrase
 	for _, f := range faults {
 		if !slices.Contains(causes, f.cause) {
 			causes = append(causes, f.cause)
@@ -102,7 +104,7 @@ func (v review) raise(kind string, faults []fault, transfusion *record.Record) {
 		}
 	}
 	slices.Sort(causes)
-	headline := words.Joined(" ", texts...) + " Check the patient for a reaction"
+	headline := phrase.List(" ", append(texts, phrase.Say("alert.checkForReaction")))
 	v.in.RaiseHazard(kind+"-"+words.Joined("-", causes...), headline, record.History{transfusion}, Describe).Kind = kind
 }
 
@@ -117,11 +119,11 @@ func (v review) shared(u *Unit) {
 	}
 }
 
-func sharedHeadline(key string) string {
-	return "Unit " + key + " is recorded as given to more than one patient"
-}
+func sharedHeadline(key string) phrase.Phrase { return phrase.Label("alert.sharedUnit", key) }
 
-func recipient(transfusion *record.Record) string { return transfusion.Key(record.PatientType) }
+func recipient(transfusion *record.Record) phrase.Phrase {
+	return phrase.Plain(transfusion.Key(record.PatientType))
+}
 
 // unsuitedTo checks the bag, as any of its receipts gives it, against each of a patient's groups. A label that fits
 // several bags is checked as each of those.
@@ -140,13 +142,13 @@ func (b *bag) unsuitedTo(patientGroups []string) (faults []fault) {
 // faultsAt says what was wrong with the unit for a transfusion that is the next record of its custody.
 func (u *Unit) faultsAt(at int64) (faults []fault) {
 	if u.expiredAt(at) {
-		faults = append(faults, fault{"expired", "The unit had expired."})
+		faults = append(faults, fault{"expired", phrase.Say("unit.hadExpired")})
 	}
 	if u.returnedLate() {
-		faults = append(faults, fault{"warm", "The unit had been out for over " + words.Minutes(returnWithin) + " before it went back to stock."})
+		faults = append(faults, fault{"warm", phrase.Say("unit.hadReturnedLate", "minutes", returnWithin.Minutes())})
 	}
 	if u.outFor(at) > transfuseWithin {
-		faults = append(faults, fault{"warm", "The unit had been out of the cold store for over " + words.Minutes(transfuseWithin) + "."})
+		faults = append(faults, fault{"warm", phrase.Say("unit.hadBeenOut", "hours", transfuseWithin.Hours())})
 	}
 	return faults
 }

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func site(s *clinictest.Story) clinic.Site { return clinic.Site{Read: s.Read, Kin: s.SiteKin()} }
@@ -33,7 +34,7 @@ func stocked() *clinictest.Story {
 func wantOpen(t *testing.T, s *clinictest.Story, key string, says ...string) []record.Alert {
 	t.Helper()
 	open := slices.DeleteFunc(must(site(s).Summary(key)).Alerts, func(a record.Alert) bool { return a.Acknowledged })
-	if !slices.EqualFunc(open, says, func(a record.Alert, words string) bool { return strings.Contains(a.Text, words) }) {
+	if !slices.EqualFunc(open, says, func(a record.Alert, words string) bool { return strings.Contains(english.Of(a.Text), words) }) {
 		t.Fatalf("%s has the alerts %+v, want %q", key, open, says)
 	}
 	return open
@@ -96,7 +97,7 @@ func TestAUnitInTwoPatientsIsDecidedForEach(t *testing.T) {
 	decide(s, wantOpen(t, s, "P", shared)[0])
 	wantOpen(t, s, "P")
 	wantOpen(t, s, "Q", shared)
-	if onUnit := must(site(s).Blood().Unit("G1")).Alerts; len(onUnit) != 1 || onUnit[0].Remedy == "" {
+	if onUnit := must(site(s).Blood().Unit("G1")).Alerts; len(onUnit) != 1 || english.Of(onUnit[0].Remedy) == "" {
 		t.Errorf("the unit's chart must keep the dispute, and has %+v", onUnit)
 	}
 	s.Write(1, "Q G1", "correction", `{"target":%q}`, wrong)
@@ -118,7 +119,7 @@ func TestATransfusionThatIsCorrectedOnItsPatientAloneIsRaisedUntilItsUnitAgrees(
 	s := stocked()
 	given := s.Write(1, "P G1", "transfusion", `{}`)
 	s.Write(1, "P", "correction", `{"target":%q}`, given)
-	if wantOpen(t, s, "P", "still stands on its unit")[0].Remedy == "" || must(site(s).Blood().Unit("G1")).InStock() {
+	if english.Of(wantOpen(t, s, "P", "still stands on its unit")[0].Remedy) == "" || must(site(s).Blood().Unit("G1")).InStock() {
 		t.Error("the alert must outlast an acknowledgement, and the unit must stay out of stock")
 	}
 	s.Write(1, "G1", "correction", `{"target":%q}`, given)
@@ -137,8 +138,8 @@ func TestPlasmaUnderTheSameNumberNeverHidesRedCells(t *testing.T) {
 		s := stocked()
 		s.Write(1, c.cells, "blood_receive", `{"group":"A+","product":%q}`, c.cellsProduct)
 		s.Write(1, c.plasma, "blood_receive", `{"group":"A+","product":"plasma"}`)
-		if check := must(site(s).Blood().CheckTransfusion(c.cells, "O-", 0)); !strings.Contains(strings.Join(check.Warnings, ""), "Not compatible") {
-			t.Errorf("%+v draws %q", c, check.Warnings)
+		if check := must(site(s).Blood().CheckTransfusion(c.cells, "O-", 0)); !strings.Contains(strings.Join(english.Each(check.Warnings), ""), "Not compatible") {
+			t.Errorf("%+v draws %q", c, english.Each(check.Warnings))
 		}
 		s.Write(1, "P "+c.cells, "transfusion", `{}`)
 		wantOpen(t, s, "P", "Not compatible")
@@ -158,11 +159,11 @@ func TestEachFormWarnsOfWhatIsWrongWithItsUnit(t *testing.T) {
 	s.Write(1, "P G1", "transfusion", `{}`)
 	units := site(s).Blood()
 	for says, warnings := range map[string][]string{
-		"has expired":            must(units.CheckReceipt("G2", "plasma", 1, 2)).Warnings,
-		"was never received":     must(units.CheckTransfusion("G2", "O-", 0)).Warnings,
-		"recorded as given to P": must(units.Unit("G1")).DiscardWarnings(),
-		"taken to be G1":         must(units.CheckTransfusion("G1-RC", "O-", 0)).Warnings,
-		"kept in fridge 2":       {clinic.Describe(must(units.Unit("G1")).Timeline[0])},
+		"has expired":            english.Each(must(units.CheckReceipt("G2", "plasma", 1, 2)).Warnings),
+		"was never received":     english.Each(must(units.CheckTransfusion("G2", "O-", 0)).Warnings),
+		"recorded as given to P": english.Each(must(units.Unit("G1")).DiscardWarnings()),
+		"taken to be G1":         english.Each(must(units.CheckTransfusion("G1-RC", "O-", 0)).Warnings),
+		"kept in fridge 2":       {english.Of(clinic.Describe(must(units.Unit("G1")).Timeline[0]))},
 	} {
 		if !strings.Contains(strings.Join(warnings, " "), says) {
 			t.Errorf("%q says nothing of %q", warnings, says)

@@ -2,10 +2,10 @@ package blood
 
 import (
 	"cmp"
-	"errors"
 	"strings"
 
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 func ParseDonation(input string) (string, error) {
 	s, scanned := strings.CutPrefix(compact(input), "=")
 	if len(s) < donationLength || strings.Trim(s[:donationLength], isbtAlphabet[:36]) != "" {
-		return "", errors.New("a donation number has 13 letters and digits")
+		return "", phrase.Error("label.length")
 	}
 	number := s[:donationLength]
 	rest := s[donationLength:]
@@ -27,11 +27,11 @@ func ParseDonation(input string) (string, error) {
 	case scanned && flags && len(rest) == 2:
 		return number, nil // the bar code has a check of its own
 	case scanned:
-		return "", errors.New("the scan is not a donation number; scan the bar code at the top left of the label")
+		return "", phrase.Error("label.wrongScan")
 	case len(rest) != 1 && (len(rest) != 3 || !flags):
-		return "", errors.New("type the 13 characters of the number, then the one in the box beside it")
+		return "", phrase.Error("label.typeAll")
 	case rest[len(rest)-1] != CheckCharacter(number):
-		return "", errors.New("the number does not match its check character; read it from the label again")
+		return "", phrase.Error("label.badCheck")
 	}
 	return number, nil
 }
@@ -84,9 +84,9 @@ func partCode(input string) (number, code string) {
 }
 
 // Unchecked warns of a donation number that came without its check character, and is empty for any other label.
-func Unchecked(input string) []string {
+func Unchecked(input string) []phrase.Phrase {
 	if number, _ := partCode(input); hasShape(number, donationShape) {
-		return []string{"The boxed character was left out, so a slip in the number would name another bag. Add it, or scan the label."}
+		return []phrase.Phrase{phrase.Say("label.noCheck")}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 func writtenGroup(r *record.Record) string { return r.Field("blood_group") }
@@ -70,8 +71,8 @@ func PatientGroup(in *record.Inbox, k record.Knowledge, groupings record.History
 		return !SameGroup(shown, writtenGroup(r)) && !completes(shown, writtenGroup(r))
 	}
 	if slices.ContainsFunc(current, differs) {
-		in.Raise(record.AlertGroup, "Records disagree on the blood group", current, func(r *record.Record) string {
-			return cmp.Or(writtenGroup(r), "removed")
+		in.Raise(record.AlertGroup, phrase.Say("alert.group"), current, func(r *record.Record) phrase.Phrase {
+			return cmp.Or(phrase.Plain(writtenGroup(r)), phrase.Say("group.removed"))
 		})
 		return "", true
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // products are those whose rules are known. A unit of any other is checked as red cells.
@@ -57,7 +57,7 @@ func statedExpiry(receipt *record.Record) string {
 }
 
 // expiryInWords is empty unless the expiry is understood.
-func expiryInWords(receipt *record.Record) string {
+func expiryInWords(receipt *record.Record) phrase.Phrase {
 	if ms := expiryOf(receipt); ms != 0 {
 		return record.Site{Zone: receipt.Zone}.Date(ms)
 	}
@@ -111,7 +111,8 @@ func (c contents) groupsDiffer() bool {
 // raiseDisputes raises the receipts that disagree.
 func (c contents) raiseDisputes(in *record.Inbox, key string) {
 	if c.groupsDiffer() {
-		in.Raise(record.AlertGroup, "Receipts disagree on the group of unit "+key, c.groups, groupOf).Remedy = record.Remedies[record.AlertReceipt]
+		group := func(r *record.Record) phrase.Phrase { return phrase.Plain(groupOf(r)) }
+		in.Raise(record.AlertGroup, phrase.Label("alert.unitGroup", key), c.groups, group).Remedy = record.Remedies[record.AlertReceipt]
 	}
 	var disputed record.History
 	if c.products.Differ(productOf) {
@@ -121,8 +122,8 @@ func (c contents) raiseDisputes(in *record.Inbox, key string) {
 		disputed = record.Weave(disputed, c.expiries)
 	}
 	if len(disputed) > 0 {
-		in.Raise(record.AlertReceipt, "Receipts disagree on the product or the expiry of unit "+key, disputed, func(r *record.Record) string {
-			return words.Joined(", ", words.Spaced(productOf(r)), words.Labelled("expires", cmp.Or(expiryInWords(r), statedExpiry(r))))
+		in.Raise(record.AlertReceipt, phrase.Label("alert.unitContents", key), disputed, func(r *record.Record) phrase.Phrase {
+			return phrase.Join(phrase.Comma, productInWords(productOf(r)), phrase.Label("blood.expires", cmp.Or(expiryInWords(r), phrase.Plain(statedExpiry(r)))))
 		})
 	}
 }

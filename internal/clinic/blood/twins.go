@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
 )
 
 // Two whole codes of one donation and product can be two bags, as a double collection's are, or one bag and a slip of
@@ -63,8 +64,7 @@ func doubtfulTwins(in *record.Inbox, u *Unit, b *bag) {
 		return
 	}
 	for _, t := range b.twins {
-		alert := in.Raise(record.AlertLabel, b.inWords()+" and "+t.key+" may be one bag. If so, correct the wrong receipt. If they are two, acknowledge this",
-			t.receipts, Describe)
+		alert := in.Raise(record.AlertLabel, phrase.Say("alert.twins", "unit", b.inWords(), "other", t.key), t.receipts, Describe)
 		onTwin := t.chains.Together().Of(record.KindAcknowledge)
 		alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(onTwin, func(r *record.Record) bool { return r.Field("alert") == alert.ID })
 		if !alert.Acknowledged {

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // What has become of a blood unit.
@@ -42,7 +43,7 @@ type Unit struct {
 	Keys   []string `json:"keys,omitempty"`
 	SameAs string   `json:"same_as,omitempty"`
 	// MaybeUsed says what was done under a label that fits this unit and another of its donation.
-	MaybeUsed []string `json:"maybe_used,omitempty"`
+	MaybeUsed []phrase.Phrase `json:"maybe_used,omitempty"`
 	// Candidates are the units that Key could mean, if it fits several.
 	Candidates []string `json:"candidates,omitempty"`
 	// Chains are the entities that the fold read. The chart is whole only if all of them are.
@@ -134,11 +135,11 @@ func (s Site) unit(b *bag) *Unit {
 	onePatient := s.joinRecipients(u)
 	in := record.Site(s).NewInbox(event.Entity{Type: record.UnitType, Key: b.key}, h)
 	if len(u.Patients) > 1 {
-		in.Raise(record.AlertUnit, sharedHeadline(b.key), h.Of(record.KindTransfusion), recipient).Remedy = "Correct the transfusion that is wrong to settle it."
+		in.Raise(record.AlertUnit, sharedHeadline(b.key), h.Of(record.KindTransfusion), recipient).Remedy = phrase.Say("remedy.transfusion")
 	} else if current := claims(h.Of(record.CustodyKinds...)); current.Differ(func(r *record.Record) string { return whoseBand(r, onePatient) }) {
-		alert := in.Raise(record.AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
+		alert := in.Raise(record.AlertHolder, phrase.Label("alert.holder", b.key), current, whose)
 		if !u.InStock() {
-			alert.Remedy = "Correct the record that is wrong to settle it."
+			alert.Remedy = phrase.Say("remedy.correct")
 		}
 	}
 	b.contents.raiseDisputes(in, b.key)
@@ -170,7 +171,7 @@ func (u *Unit) apply(r *record.Record) {
 			return
 		}
 	case record.KindBloodDiscard:
-		u.discarded = []fault{{"discarded", words.Joined(" ", "The unit is recorded as discarded", words.Bracketed(r.Field("reason"))) + "."}}
+		u.discarded = []fault{{"discarded", phrase.Join(" ", phrase.Say("unit.recordedDiscarded"), phrase.Bracketed(r.Field("reason"))) + "."}}
 	case record.KindBloodHandover:
 		u.OutSince = cmp.Or(u.OutSince, r.At())
 		u.untimed = u.untimed || r.Misfit(record.AtForm) != ""
@@ -217,9 +218,9 @@ func custodyAfter(r *record.Record) (fate, holder string) {
 	return "", ""
 }
 
-func whose(r *record.Record) string {
+func whose(r *record.Record) phrase.Phrase {
 	fate, holder := custodyAfter(r)
-	return words.Joined(" ", words.Spaced(fate), words.Bracketed(holder))
+	return phrase.Join(" ", phrase.Term(words.Spaced(fate)), phrase.Bracketed(holder))
 }
 
 // whoseBand is the same for records that differ only in how they spell a holder, or in which of a patient's wristbands they name.
@@ -227,7 +228,7 @@ func whoseBand(r *record.Record, recipient string) string {
 	if r.Kind == record.KindTransfusion && recipient != "" {
 		return recipient
 	}
-	return record.KeyOf(whose(r))
+	return record.KeyOf(string(whose(r)))
 }
 
 // joinRecipients leaves a unit one patient if all of its patients' wristbands are merged, and then gives their key.

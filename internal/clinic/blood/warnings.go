@@ -1,11 +1,13 @@
 package blood
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A unit that has left the cold store may go back to stock, or be transfused, within these times.
@@ -14,82 +16,77 @@ const (
 	transfuseWithin = 4 * time.Hour
 )
 
-const hasExpired = "This unit has expired."
+var hasExpired = phrase.Say("unit.expired")
 
 // Warnings lists the reasons not to give the unit, at a time in Unix milliseconds, to a patient of a blood group.
 // They are advice: the record of a transfusion is always kept.
-func (u *Unit) Warnings(patientGroup string, now int64) []string {
-	warnings := []string{}
+func (u *Unit) Warnings(patientGroup string, now int64) []phrase.Phrase {
+	warnings := []phrase.Phrase{}
 	switch {
 	case u.Unreceived: // which is among its cautions
 	case words.IsUnknown(u.Group):
-		warnings = append(warnings, "This unit's group is not recorded. Check its label.")
+		warnings = append(warnings, phrase.Say("group.unitUnknown"))
 	case words.IsUnknown(patientGroup) && IsGroup(u.Group) && !suitsEveryone(u.Group, u.Product):
-		warnings = append(warnings, "The patient's group is not known. Only O negative red cells and AB plasma suit everyone.")
+		warnings = append(warnings, phrase.Say("group.patientUnknown"))
 	}
 	for _, clash := range clashes(u.Group, u.Product, patientGroup) {
 		warnings = append(warnings, clash.text)
 	}
 	switch {
 	case strings.Contains(u.Product, eitherProduct):
-		warnings = append(warnings, "This unit may be "+words.Spaced(u.Product)+". Check its label.")
+		warnings = append(warnings, phrase.Label("unit.eitherProduct", productInWords(u.Product)))
 	case u.Product != "" && !slices.Contains(products, u.Product):
-		warnings = append(warnings, "This unit's product ("+u.Product+") is not known, so its group was checked as for red cells. Check its label.")
+		warnings = append(warnings, phrase.Label("unit.unknownProduct", u.Product))
 	}
 	return append(warnings, u.Cautions(now)...)
 }
 
 // Cautions lists the reasons not to give the unit to anyone, and so not to take it from the cold store.
-func (u *Unit) Cautions(now int64) []string {
-	warnings := []string{}
-	warn := func(when bool, text string) {
-		if when {
-			warnings = append(warnings, text)
-		}
-	}
-	warn(u.used() != "", u.used())
-	warn(u.Unreceived, "This unit was never received, so its group and expiry have not been checked. Check its number and product code.")
-	warn(len(u.MaybeUsed) > 0, "This may be the unit that was "+strings.Join(u.MaybeUsed, ", or ")+".")
-	warn(u.expiredAt(now), hasExpired)
-	warn(u.UnreadExpires != "", "This unit's expiry ("+u.UnreadExpires+") was not understood, so it may have expired. Check its label.")
-	warn(u.untimed, "A time in this unit's chart was not understood, so it may have been out of the cold store for too long.")
-	warn(u.returnedLate(), "This unit was out for over "+words.Minutes(returnWithin)+" before it went back to stock.")
-	warn(u.Fate == FateOut && u.outFor(now) > transfuseWithin, "This unit has been out of the cold store for over "+words.Minutes(transfuseWithin)+".")
-	return warnings
+func (u *Unit) Cautions(now int64) []phrase.Phrase {
+	return phrase.Said(
+		u.used(),
+		phrase.When(u.Unreceived, phrase.Say("unit.unchecked")),
+		phrase.Label("unit.maybeUsed", phrase.List(phrase.Say("commaOr"), u.MaybeUsed)),
+		phrase.When(u.expiredAt(now), hasExpired),
+		phrase.Label("unit.expiryUnread", u.UnreadExpires),
+		phrase.When(u.untimed, phrase.Say("unit.untimed")),
+		phrase.When(u.returnedLate(), phrase.Say("unit.returnedLate", "minutes", returnWithin.Minutes())),
+		phrase.When(u.Fate == FateOut && u.outFor(now) > transfuseWithin, phrase.Say("unit.outTooLong", "hours", transfuseWithin.Hours())),
+	)
 }
 
 // ReturnWarnings lists the reasons not to put the unit back in stock.
-func (u *Unit) ReturnWarnings(now int64) []string {
+func (u *Unit) ReturnWarnings(now int64) []phrase.Phrase {
 	warnings := u.Cautions(now)
 	if out := u.outFor(now); u.Fate == FateOut && out > returnWithin && out <= transfuseWithin {
-		warnings = append(warnings, "This unit has been out for over "+words.Minutes(returnWithin)+", so it should not go back to stock.")
+		warnings = append(warnings, phrase.Say("unit.notBack", "minutes", returnWithin.Minutes()))
 	}
 	return warnings
 }
 
 // DiscardWarnings lists the reasons to look at the label again before discarding the unit.
-func (u *Unit) DiscardWarnings() []string {
+func (u *Unit) DiscardWarnings() []phrase.Phrase {
 	switch {
 	case u.Fate == FateTransfused:
-		return []string{u.used() + " Discarding it marks their chart as given an unfit unit. If it was not given, correct the transfusion first."}
+		return []phrase.Phrase{u.used() + " " + phrase.Say("unit.discardGiven")}
 	case u.Fate == FateDiscarded:
-		return []string{"This unit was discarded already."}
+		return []phrase.Phrase{phrase.Say("unit.discardedAlready")}
 	case u.Unreceived:
-		return []string{"This unit was never received. Check its number and product code."}
+		return []phrase.Phrase{phrase.Say("unit.neverReceived")}
 	}
-	return []string{}
+	return []phrase.Phrase{}
 }
 
 // Available reports whether the unit is in stock, with no reason not to give it.
 func (u *Unit) Available(now int64) bool { return u.Fate == FateInStock && len(u.Cautions(now)) == 0 }
 
 // used says that the unit was given or discarded, and is empty otherwise.
-func (u *Unit) used() string {
+func (u *Unit) used() phrase.Phrase {
 	switch u.Fate {
 	case FateTransfused:
-		return "This unit is already recorded as given" + words.Around(" to ", strings.Join(u.Patients, " and "), "") + "."
+		return cmp.Or(phrase.Label("unit.givenTo", phrase.List(phrase.And, u.Patients)), phrase.Say("unit.given"))
 	case FateDiscarded:
-		return "This unit was discarded."
+		return phrase.Say("unit.discarded")
 	}
 	return ""
 }

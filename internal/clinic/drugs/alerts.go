@@ -2,9 +2,9 @@ package drugs
 
 import (
 	"slices"
-	"strconv"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
 )
 
 // Raise adds the list's alerts to a chart's.
@@ -23,23 +23,23 @@ func (l *List) raiseUnknown(in *record.Inbox) {
 		switch {
 		case !o.Open():
 		case o.UnknownWhy == WhyLost:
-			in.Raise(record.AlertLost, "Doses of this order may be among records that are missing. Find out when it was last given", o.lastKnown(), l.chart.Describe)
+			in.Raise(record.AlertLost, phrase.Say("alert.lost"), o.lastKnown(), l.chart.Describe)
 		case o.UnknownWhy == WhyTiming:
-			alert := in.Raise(record.AlertUnfiled, "It is not known when this order is due", record.History{o.record}, l.chart.Describe)
-			alert.Remedy = "Order it again, and stop this order, to settle it."
+			alert := in.Raise(record.AlertUnfiled, phrase.Say("alert.timing"), record.History{o.record}, l.chart.Describe)
+			alert.Remedy = phrase.Say("remedy.reorder")
 		}
 	}
 	for _, d := range l.dosesToSort() {
-		alert := in.Raise(record.AlertUnfiled, "It is not known which order this dose is under", record.History{d.record}, l.chart.Describe)
-		alert.Remedy = "File it under To sort to settle it."
+		alert := in.Raise(record.AlertUnfiled, phrase.Say("alert.unfiledDose"), record.History{d.record}, l.chart.Describe)
+		alert.Remedy = phrase.Say("remedy.file")
 	}
 }
 
 // raiseDoubleDoses raises each dose that was given by someone who did not know that it had been: two in one slot of an
 // order, or two of one drug that are close in time.
 func (l *List) raiseDoubleDoses(in *record.Inbox) {
-	const twice = "One dose was given twice"
-	raise := func(headline string, a, b *dose) {
+	twice := phrase.Say("alert.givenTwice")
+	raise := func(headline phrase.Phrase, a, b *dose) {
 		if l.chart.Knowledge.Unaware(a.record, b.record) {
 			in.Raise(record.AlertDose, headline, record.History{a.record, b.record}, DoseInWords)
 		}
@@ -65,7 +65,7 @@ func (l *List) raiseDoubleDoses(in *record.Inbox) {
 		case d.At-previous.At <= d.sameDoseWithin():
 			raise(twice, previous, d)
 		case d.At-previous.At < d.leastApart() && d.record.Band() != previous.record.Band():
-			raise("One drug was given again too soon, under another wristband", previous, d)
+			raise(phrase.Say("alert.againTooSoon"), previous, d)
 		}
 		ofDrug[d.name.key] = d
 	}
@@ -102,7 +102,7 @@ func (d *dose) leastApart() int64 {
 // raiseDisputedInfusions raises each infusion that one person recorded as running while another, unknown to them, paused it
 // or stopped its order. The chart can show only one of the two, and only a look at the patient tells which is true.
 func (l *List) raiseDisputedInfusions(in *record.Inbox) {
-	const headline = "Records disagree on whether an infusion is running. Check it at the bedside"
+	headline := phrase.Say("alert.infusion")
 	for _, o := range l.orders {
 		if o.Shape != Infusion || len(o.doses) == 0 {
 			continue
@@ -134,12 +134,8 @@ func (l *List) raiseUntimedDoses(in *record.Inbox) {
 			untimed = append(untimed, d.record)
 		}
 	}
-	headline := "The time of a dose was not understood"
-	if len(untimed) > 1 {
-		headline = "The times of " + strconv.Itoa(len(untimed)) + " doses were not understood"
-	}
 	if len(untimed) > 0 {
-		in.Raise(record.AlertUntimed, headline, record.Tail(untimed, mostNamed), l.chart.Describe)
+		in.Raise(record.AlertUntimed, phrase.Say("alert.untimed", "count", len(untimed)), record.Tail(untimed, mostNamed), l.chart.Describe)
 	}
 }
 
@@ -154,7 +150,7 @@ func (l *List) raiseSecondOrders(in *record.Inbox) {
 		others := record.Tail(earlier[o.drugKey], record.LeastReach)
 		i := slices.IndexFunc(others, func(other *order) bool { return sight.Unwarned(other.record, o.record) })
 		if i >= 0 {
-			in.Raise(record.AlertDuplicate, "One drug has two open orders. Stop one, unless both are meant", record.History{others[i].record, o.record}, l.chart.Describe)
+			in.Raise(record.AlertDuplicate, phrase.Say("alert.twoOrders"), record.History{others[i].record, o.record}, l.chart.Describe)
 		}
 		earlier[o.drugKey] = append(earlier[o.drugKey], o)
 	}

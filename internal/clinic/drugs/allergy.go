@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // An Allergy is one substance that a patient must not have.
@@ -93,17 +94,17 @@ func isWithdrawn(r *record.Record) bool {
 }
 
 // DescribeAllergy puts an allergy's record in one line.
-func DescribeAllergy(r *record.Record) string {
+func DescribeAllergy(r *record.Record) phrase.Phrase {
 	a := ReadAllergy(r)
-	title := "Allergy:"
+	title := phrase.Say("allergy.title")
 	if isWithdrawn(r) {
-		title = "Not a current allergy:"
+		title = phrase.Say("allergy.withdrawn")
 	} else if a.IsDenial() {
-		return "No known drug allergies"
+		return phrase.Say("allergy.none")
 	}
 	clinical, verification := AllergyStatus(r)
-	remarks := words.Joined(", ", a.Reaction, a.Severity, strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
-	return words.Joined(" ", title, a.Substance, words.Bracketed(remarks))
+	remarks := phrase.Join(phrase.Comma, a.Reaction, phrase.Term(a.Severity), strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
+	return phrase.Join(" ", title, a.Substance, phrase.Bracketed(remarks))
 }
 
 // harms reports whether a drug may harm someone who is allergic to a substance. If that is by class, it names the class.

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Brief is what a ward's board says of a patient's drugs.
@@ -41,8 +42,8 @@ type UnfiledDose struct {
 
 // A Choice is a record in words.
 type Choice struct {
-	ID   event.ID `json:"id"`
-	Text string   `json:"text"`
+	ID   event.ID      `json:"id"`
+	Text phrase.Phrase `json:"text"`
 }
 
 // Brief sums up the list for a board.

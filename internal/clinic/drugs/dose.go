@@ -4,8 +4,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // NoOrder is what a dose, or a filing, gives as its order to say that the dose is under none.
@@ -53,24 +53,24 @@ func GivenAhead(r *record.Record) bool {
 }
 
 // DoseInWords gives words such as "morphine 5 mg IV".
-func DoseInWords(r *record.Record) string {
+func DoseInWords(r *record.Record) phrase.Phrase {
 	dose, rate := AmountOf(r), RateOf(r)
 	if rate == dose {
 		rate = ""
 	}
-	return words.Joined(" ", DrugOf(r), dose, RouteOf(r), words.Labelled("at", rate))
+	return phrase.Join(" ", DrugOf(r), dose, phrase.Term(RouteOf(r)), phrase.Label("order.rate", rate))
 }
 
 // DescribeDose puts a dose's record in one line.
-func DescribeDose(r *record.Record) string {
-	title, remark := "Given", ""
+func DescribeDose(r *record.Record) phrase.Phrase {
+	title, remark := phrase.Say("dose.given"), ""
 	switch {
 	case r.EnteredInError():
-		title = "Entered in error"
+		title = phrase.Say("dose.inError")
 	case !Given(r):
-		title, remark = "Not given", r.Field("reason")
+		title, remark = phrase.Say("dose.notGiven"), r.Field("reason")
 	default:
 		remark = r.Unfinished()
 	}
-	return words.Joined(": ", title, words.Joined(" ", DoseInWords(r), words.Bracketed(remark)))
+	return phrase.Join(phrase.Colon, title, phrase.Join(" ", DoseInWords(r), phrase.Bracketed(remark)))
 }

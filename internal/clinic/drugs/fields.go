@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // Each function here reads one fact of an order or a dose, from Lifeboat's own field or else from where FHIR R4 keeps it.
@@ -93,11 +94,11 @@ func IntentOf(r *record.Record) string {
 }
 
 // requestStatus gives what a MedicationRequest says of itself, unless that is simply to give the drug.
-func requestStatus(r *record.Record) string {
+func requestStatus(r *record.Record) phrase.Phrase {
 	if r.Field("doNotPerform") == "true" {
-		return "not to be given"
+		return phrase.Say("order.notToBeGiven")
 	}
-	return words.Joined(", ", strings.TrimPrefix(r.Field("status"), "active"), IntentOf(r))
+	return phrase.Join(phrase.Comma, strings.TrimPrefix(r.Field("status"), "active"), IntentOf(r))
 }
 
 // eachDosage reads each of a MedicationRequest's instructions, or a MedicationAdministration's one.

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestADoseThatNamesNoOrderIsFiledOrLeftToSort(t *testing.T) {
@@ -156,7 +157,7 @@ func drugsOf(p *clinic.Patient) string {
 	var alerts []string
 	for _, alert := range p.Alerts {
 		if alert.Kind != record.AlertLate {
-			alerts = append(alerts, alert.ID+alert.Text)
+			alerts = append(alerts, alert.ID+english.Of(alert.Text))
 		}
 	}
 	text, _ := json.Marshal([]any{p.Orders, p.Doses, p.Brief, alerts})

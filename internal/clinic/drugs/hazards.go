@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // allergiesTo gives the allergies that a drug matches. Once a chart has had too many comparisons it gives no more, and
@@ -48,7 +49,7 @@ func (l *List) markAllergies() {
 // goes by its order, so that one decision covers the order and all its doses.
 func (l *List) raiseHazards(in *record.Inbox) {
 	raised := map[[2]*record.Record]bool{}
-	raise := func(a allergy, r *record.Record, headline string) {
+	raise := func(a allergy, r *record.Record, headline phrase.Phrase) {
 		if pair := [2]*record.Record{a.record, r}; !raised[pair] {
 			raised[pair] = true
 			in.RaiseHazard(record.AlertAllergy, headline, pair[:], l.chart.Describe)
@@ -57,7 +58,7 @@ func (l *List) raiseHazards(in *record.Inbox) {
 	for _, o := range l.orders {
 		if o.Open() {
 			for _, a := range l.allergiesTo(o.name) {
-				raise(a, o.record, "An open order matches an allergy. Stop it, or record a decision")
+				raise(a, o.record, phrase.Say("alert.allergicOrder"))
 			}
 		}
 	}
@@ -71,7 +72,7 @@ func (l *List) raiseHazards(in *record.Inbox) {
 			// Whoever records an allergy with the dose before them knows of both: often that dose is how it was found.
 			// Outside systems pass for one author, and are shown no chart.
 			if a.record.ByOutsider() || !l.chart.Knowledge.WroteAfter(a.record, last.record) {
-				raise(a, cause, "A drug that was given matches an allergy. Check the patient for a reaction")
+				raise(a, cause, phrase.Say("alert.allergicDose"))
 			}
 		}
 	}

@@ -6,19 +6,20 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A limit is a maximum dose.
 type limit struct {
 	most         amount
 	perKg, daily bool
-	route        string // empty for any
-	source       string // whose maximum it is, and how it was written
+	route        string        // empty for any
+	source       phrase.Phrase // whose maximum it is, and how it was written
 }
 
 // parseLimit reads one of a site's maximums, such as "10 mg", "0.2 mg/kg IV" or "4 g/day".
 func parseLimit(written string) (limit, error) {
-	l := limit{source: "the site's maximum of " + written}
+	l := limit{source: phrase.Label("limit.site", written)}
 	rest := strings.ToLower(written)
 	if i := strings.LastIndexByte(rest, ' '); i > 0 && routeCodes[rest[i+1:]] != "" {
 		l.route, rest = routeCodes[rest[i+1:]], strings.TrimSpace(rest[:i])
@@ -26,7 +27,7 @@ func parseLimit(written string) (limit, error) {
 	rest, l.daily = strings.CutSuffix(rest, "/day")
 	rest, l.perKg = strings.CutSuffix(rest, "/kg")
 	if doubt := words.Ambiguity(rest); doubt != "" {
-		return l, fmt.Errorf("%s: write one of those", doubt)
+		return l, phrase.Error("number.chooseOne", "doubt", doubt)
 	}
 	if l.most = parseAmount(rest); l.most.value <= 0 || units[singular(l.most.unit)] == (amount{}) {
 		return l, fmt.Errorf("“%s” is not a maximum, such as “10 mg”, “0.2 mg/kg”, “4 g/day” or “5 mg IV”", written)
@@ -40,9 +41,9 @@ func (t *Table) limitsOf(drug *name, route string) []limit {
 }
 
 // checkLimits compares one dose, and the total in a day by a route, with some limits. The order may be nil.
-func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(route string) amount) (warnings []string) {
+func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(route string) amount) (warnings []phrase.Phrase) {
 	if len(limits) > 0 && o != nil && o.Shape == Infusion {
-		return []string{"This drug has a maximum dose, and an infusion is not checked against it."}
+		return []phrase.Phrase{phrase.Say("limit.infusion")}
 	}
 	for _, l := range limits {
 		given := one
@@ -56,23 +57,23 @@ func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(r
 
 // check compares an amount with the limit, for a patient of a weight in kg, which is zero if it is not known.
 // It gives a warning if the amount is over the limit or could not be compared with it.
-func (l limit) check(given amount, kg float64) string {
-	most, weight := l.most, ""
+func (l limit) check(given amount, kg float64) phrase.Phrase {
+	most, named := l.most, l.source
 	if l.perKg {
 		most.value *= kg
-		weight = fmt.Sprintf(", which is %s at %v kg", most, kg)
+		named = phrase.Say("limit.byWeight", "limit", l.source, "amount", most, "kg", kg)
 	}
 	switch {
 	case l.perKg && kg <= 0:
-		return "No weight is recorded, so this was not checked against " + l.source + "."
+		return phrase.Say("limit.noWeight", "limit", l.source)
 	case !given.comparableTo(most):
-		return "An amount is not one plain number of " + most.unit + ", so this was not checked against " + l.source + "."
+		return phrase.Say("limit.notComparable", "unit", most.unit, "limit", l.source)
 	case !given.exceeds(most):
 		return ""
 	case l.daily:
-		return "This makes " + given.String() + " in 24 hours. That is over " + l.source + weight + "."
+		return phrase.Say("limit.overDaily", "amount", given, "limit", named)
 	}
-	return given.String() + " is over " + l.source + weight + "."
+	return phrase.Say("limit.over", "amount", given, "limit", named)
 }
 
 // busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, by a route or by any.
@@ -103,20 +104,20 @@ func (l *List) busiestDay(d *dose, route string) amount {
 }
 
 // Coverage says what a form can check of a drug, and what it cannot, so that silence is not taken for safety.
-func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []string) {
+func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phrase.Phrase) {
 	name := t.drug(drug)
 	if !name.listed {
-		return []string{"“" + drug + "” is not in the site's table of drugs. Its amount is not checked, and an allergy to it may be missed."}
+		return []phrase.Phrase{phrase.Say("limit.unlisted", "drug", drug)}
 	}
 	for _, l := range t.limitsOf(name, route) {
-		notes = append(notes, "Record checks a dose against "+l.source+".")
+		notes = append(notes, phrase.Say("limit.checked", "limit", l.source))
 	}
 	if len(notes) == 0 {
-		notes = append(notes, "The site has set no maximum dose for "+words.Joined(" ", drug, route)+", so nothing checks that the amount is safe.")
+		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term(route))))
 	}
 	for _, a := range allergies {
 		if substance := t.name(a.Substance); !substance.listed && len(substance.classes) == 0 {
-			notes = append(notes, "The allergy to “"+a.Substance+"” is not in the table, so it is compared only by its spelling.")
+			notes = append(notes, phrase.Say("limit.unlistedAllergy", "substance", a.Substance))
 		}
 	}
 	return notes

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/service/english"
 )
 
 // The maximums here are made up for the test.
@@ -53,7 +54,7 @@ func TestAFormSaysWhatItCannotCheck(t *testing.T) {
 		"morphine": "checks a dose against the site's maximum of 10 mg IV", "wondercure": "no maximum dose",
 		"blundercure": "not in the site's table", "ketamine": "The allergy to “Fluclox” is not in the table",
 	} {
-		if got := strings.Join(table.Coverage(drug, "IV", []drugs.Allergy{{Substance: "Fluclox"}}), " "); !strings.Contains(got, want) {
+		if got := strings.Join(english.Each(table.Coverage(drug, "IV", []drugs.Allergy{{Substance: "Fluclox"}})), " "); !strings.Contains(got, want) {
 			t.Errorf("%s: got %q, want %q", drug, got, want)
 		}
 	}
@@ -65,7 +66,7 @@ func TestNoMaximumIsBuiltIn(t *testing.T) {
 		t.Fatal("the built-in table was not read:", err)
 	}
 	for _, name := range table.Names {
-		if notes := table.Coverage(name, "", nil); !strings.Contains(notes[0], "no maximum dose") {
+		if notes := english.Each(table.Coverage(name, "", nil)); !strings.Contains(notes[0], "no maximum dose") {
 			t.Errorf("%s: %q", name, notes)
 		}
 	}
@@ -78,7 +79,7 @@ func TestABadTableIsRefusedWithItsLine(t *testing.T) {
 		"morphine: 10mg": "not a drug's name", "morphine,sevredol,10": "not a drug's name", "morphine: panadol": "another drug",
 	} {
 		_, err := drugs.ParseTable("# ours\n"+line, "")
-		if got := fmt.Sprint(err); !strings.HasPrefix(got, "line 2") || !strings.Contains(got, want) {
+		if got := fmt.Sprint(english.Error(err)); !strings.HasPrefix(got, "line 2") || !strings.Contains(got, want) {
 			t.Errorf("%s: got %q, want %q", line, got, want)
 		}
 	}

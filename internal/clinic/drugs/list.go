@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Chart is what the drug list needs to know of one patient.
@@ -21,7 +22,7 @@ type Chart struct {
 	// MayHaveEnded says that the last stay has a discharge that was disputed, so its orders may be of two stays.
 	MayHaveEnded bool
 	// Describe puts a record in one line.
-	Describe func(*record.Record) string
+	Describe record.Describer
 }
 
 // A List is a patient's orders, doses and allergies, with each dose filed under its order.
@@ -108,7 +109,7 @@ func (l *List) newOrder(r *record.Record) *order {
 	o.name = l.table.drug(o.Drug)
 	o.Text, o.Unchecked, o.drugKey = o.inWords(), !o.name.listed, o.name.key
 	if o.Shape == Once {
-		o.Text += " once"
+		o.Text += " " + phrase.Say("order.once")
 	}
 	o.Due, o.DueState = 1, DueNo
 	o.earliest = min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, r.At()))

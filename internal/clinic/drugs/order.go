@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // All times in this package are Unix milliseconds, and all spans of time are milliseconds.
@@ -56,13 +57,13 @@ type Prescription struct {
 // An Order is a prescription, and what has become of it.
 type Order struct {
 	Prescription
-	Text      string `json:"text"`                // the prescription in words, without its dates
-	Lapsed    bool   `json:"lapsed,omitempty"`    // nobody stopped it, but its stay ended
-	Completed bool   `json:"completed,omitempty"` // its one dose, or its course's last, is recorded
-	Unchecked bool   `json:"unchecked,omitempty"` // its drug is not in the table
-	Allergy   string `json:"allergy,omitempty"`   // the substances of the allergies that it matches
-	LastDose  int64  `json:"last_dose,omitempty"` // when its drug was last given, under any order or none
-	Withheld  *Dose  `json:"withheld,omitempty"`  // its latest dose, if that was not given
+	Text      phrase.Phrase `json:"text"`                // the prescription in words, without its dates
+	Lapsed    bool          `json:"lapsed,omitempty"`    // nobody stopped it, but its stay ended
+	Completed bool          `json:"completed,omitempty"` // its one dose, or its course's last, is recorded
+	Unchecked bool          `json:"unchecked,omitempty"` // its drug is not in the table
+	Allergy   string        `json:"allergy,omitempty"`   // the substances of the allergies that it matches
+	LastDose  int64         `json:"last_dose,omitempty"` // when its drug was last given, under any order or none
+	Withheld  *Dose         `json:"withheld,omitempty"`  // its latest dose, if that was not given
 	// Due numbers the next dose, which is that dose's slot. Two nurses who each give it write the same number.
 	Due int `json:"due"`
 	// DueState is DueYes if a dose is wanted from DueAt on. Otherwise DueAt is zero.
@@ -200,41 +201,31 @@ func saysAsNeeded(text string) bool {
 }
 
 // inWords gives words such as "morphine 5 mg IV as needed for pain, at least 4 h apart, at most 30 mg in 24 h".
-func (p *Prescription) inWords() string {
-	var rate, asNeeded string
-	if p.Rate != p.Dose {
-		rate = words.Labelled("at", p.Rate)
-	}
-	if p.Shape == AsNeeded {
-		asNeeded = "as needed"
-	}
-	return words.Joined(", ",
-		words.Joined(" ", p.Drug, p.Dose, p.Route, rate, words.Labelled("every", hoursInWords(p.EveryH)), asNeeded, words.Labelled("for", p.Indication)),
-		words.Around("at least ", hoursInWords(p.MinEveryH), " apart"), words.Around("at most ", p.MaxDaily, " in 24 h"))
+func (p *Prescription) inWords() phrase.Phrase {
+	dosing := phrase.Join(" ", p.Drug, p.Dose, phrase.Term(p.Route), phrase.When(p.Rate != p.Dose, phrase.Label("order.rate", p.Rate)),
+		phrase.Label("order.every", hoursInWords(p.EveryH)), phrase.When(p.Shape == AsNeeded, phrase.Say("order.asNeeded")), phrase.Label("record.indication", p.Indication))
+	return phrase.Join(phrase.Comma, dosing, phrase.Label("order.apart", hoursInWords(p.MinEveryH)), phrase.Label("order.maxDaily", p.MaxDaily))
 }
 
-func hoursInWords(hours float64) string {
+func hoursInWords(hours float64) phrase.Phrase {
 	if hours == 0 {
 		return ""
 	}
-	return strconv.FormatFloat(hours, 'g', 6, 64) + " h"
+	return phrase.Label("time.hours", strconv.FormatFloat(hours, 'g', 6, 64))
 }
 
 // DescribeOrder puts an order's record, or a stop's, in one line.
-func DescribeOrder(r *record.Record) string {
-	date := func(label string, at int64, wanted bool) string {
-		if !wanted {
-			return ""
-		}
-		return label + record.InZone(at, r.Zone).Format(record.ZonedLayout)
-	}
+func DescribeOrder(r *record.Record) phrase.Phrase {
 	if r.Stops() {
-		title := cmp.Or(date("Order to stop at ", r.At(), r.DatedAhead()), "Order stopped")
-		return words.Joined(": ", title, words.Joined(", ", DrugOf(r), r.Field("reason")))
+		title := phrase.Say("order.stopped")
+		if r.DatedAhead() {
+			title = phrase.Label("order.toStop", r.Zoned(r.At()))
+		}
+		return phrase.Join(phrase.Colon, title, phrase.Join(phrase.Comma, DrugOf(r), r.Field("reason")))
 	}
 	p := ReadOrder(r)
-	line := words.Joined(" ", p.inWords(), date("from ", p.StartsAt, p.StartsAt != p.Time), date("until ", p.EndsAt, p.EndsAt != 0),
-		words.Bracketed(requestStatus(r)))
+	line := phrase.Join(" ", p.inWords(), phrase.When(p.StartsAt != p.Time, phrase.Label("order.from", r.Zoned(p.StartsAt))),
+		phrase.When(p.EndsAt != 0, phrase.Label("order.until", r.Zoned(p.EndsAt))), phrase.Bracketed(requestStatus(r)))
 	unread := cmp.Or(p.unreadFields, words.Labelled("timing", p.UnreadEvery))
-	return words.Joined(". ", words.Joined(": ", "Ordered", line), words.Labelled("Not understood:", unread))
+	return phrase.Join(". ", phrase.Join(phrase.Colon, phrase.Say("order.title"), line), phrase.Label("record.notUnderstood", unread))
 }

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestAnOrdersShapeIsReadFromAnyOfItsForms(t *testing.T) {
@@ -35,7 +36,7 @@ func TestAnOrdersShapeIsReadFromAnyOfItsForms(t *testing.T) {
 		w := newWard(t)
 		w.write("drug_order", `{"drug":"x",%s}`, c.fields)
 		o := w.chart().Orders[0]
-		w.expect(c.fields, o.Shape+", "+o.DueState+": "+o.Text, c.want)
+		w.expect(c.fields, o.Shape+", "+o.DueState+": "+english.Of(o.Text), c.want)
 		w.expect(c.fields+" is open, and raised if unread", []bool{o.Open(), w.alerts() == "unfiled"}, []bool{true, o.Shape == drugs.UnknownShape})
 	}
 }

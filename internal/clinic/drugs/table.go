@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
 )
 
 var (
@@ -72,7 +73,7 @@ func eachLine(text string, read func(line string) error) error {
 			continue
 		}
 		if err := read(line); err != nil {
-			return fmt.Errorf("line %d: %w", i+1, err)
+			return phrase.Error("table.line", "number", i+1, "problem", phrase.OfError(err))
 		}
 	}
 	return nil

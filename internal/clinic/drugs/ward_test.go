@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 // A ward has one patient, whose chart is read through the whole fold.
@@ -70,7 +71,7 @@ func (w *ward) warns(want, kind, body string, args ...any) {
 	w.t.Helper()
 	draft := event.Write{Entities: []event.Entity{clinictest.Entity("P")}, Kind: kind, Body: fmt.Appendf(nil, body, args...)}
 	all, err := w.site().Warnings(draft, w.Now.UnixMilli())
-	if got := strings.Join(all, " "); err != nil || !strings.Contains(got, want) || want == "" && got != "" {
+	if got := strings.Join(english.Each(all), " "); err != nil || !strings.Contains(got, want) || want == "" && got != "" {
 		w.t.Errorf("%s draws %q (%v), want %q", draft.Body, got, err, want)
 	}
 }

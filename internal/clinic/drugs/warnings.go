@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // onTime is how early a dose may be without a warning.
@@ -16,7 +17,7 @@ const onTime = 30 * minute
 
 // Warnings gives the reasons to think again before recording a draft, for a patient of a weight in kg, which is zero if
 // it is not known. They are advice: a record of care is always kept.
-func (l *List) Warnings(draft *record.Record, kg float64) (warnings []string) {
+func (l *List) Warnings(draft *record.Record, kg float64) (warnings []phrase.Phrase) {
 	switch {
 	case draft.Kind == record.KindAllergy:
 		warnings = l.warnOfAllergy(ReadAllergy(draft))
@@ -25,22 +26,22 @@ func (l *List) Warnings(draft *record.Record, kg float64) (warnings []string) {
 	case draft.Kind == record.KindDose && Given(draft):
 		warnings = l.warnOfDose(newDose(draft), kg)
 	}
-	return slices.DeleteFunc(warnings, func(text string) bool { return text == "" })
+	return phrase.Said(warnings...)
 }
 
-func (l *List) warnOfAllergy(a Allergy) (warnings []string) {
+func (l *List) warnOfAllergy(a Allergy) (warnings []phrase.Phrase) {
 	if a.IsDenial() && len(l.allergies) > 0 {
-		return []string{"An allergy to " + l.allergies[0].Substance + " is recorded, and this does not remove it. If it is wrong, correct it."}
+		return []phrase.Phrase{phrase.Say("warning.allergyStays", "substance", l.allergies[0].Substance)}
 	}
 	for _, o := range l.orders {
 		if _, harmful := harms(o.name, l.table.name(a.Substance)); harmful && o.Open() {
-			warnings = append(warnings, "There is an open order for "+o.Drug+". Record this allergy, and then have that order reviewed.")
+			warnings = append(warnings, phrase.Say("warning.orderForAllergen", "drug", o.Drug))
 		}
 	}
 	return warnings
 }
 
-func (l *List) warnOfOrder(o *order, kg float64) []string {
+func (l *List) warnOfOrder(o *order, kg float64) []phrase.Phrase {
 	warnings := l.allergyWarnings(o.Drug)
 	one := parseAmount(o.Dose)
 	daily := one
@@ -50,16 +51,16 @@ func (l *List) warnOfOrder(o *order, kg float64) []string {
 		daily = parseAmount(o.MaxDaily)
 	}
 	if one.exceeds(parseAmount(o.MaxDaily)) {
-		warnings = append(warnings, "One dose is more than the maximum for 24 hours.")
+		warnings = append(warnings, phrase.Say("warning.doseOverDaily"))
 	}
 	warnings = append(warnings, checkLimits(l.table.limitsOf(o.name, o.Route), o, kg, one, func(string) amount { return daily })...)
 	if i := slices.IndexFunc(l.byDrug[o.drugKey], func(other *order) bool { return other.Current(o.Time) }); i >= 0 {
-		warnings = append(warnings, "There is already an open order for "+l.byDrug[o.drugKey][i].Text+".")
+		warnings = append(warnings, phrase.Say("warning.alreadyOrdered", "order", l.byDrug[o.drugKey][i].Text))
 	}
 	return warnings
 }
 
-func (l *List) warnOfDose(d *dose, kg float64) []string {
+func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 	candidates := l.findOrder(d, map[*name][]*order{})
 	full := d.asOrdered()
 	warnings := append(l.allergyWarnings(full.Drug), l.notToBeGiven(d), cmp.Or(l.tooSoon(d), l.notBegun(d)))
@@ -67,45 +68,45 @@ func (l *List) warnOfDose(d *dose, kg float64) []string {
 	if o := d.order; o != nil {
 		warnings = append(warnings, cmp.Or(notAsOrdered(full.Dose, o.Dose), notAsOrdered(d.Rate, o.Rate)))
 		if most := parseAmount(o.MaxDaily); most.unit != "" {
-			limits = append(limits, limit{most: most, daily: true, source: "the order's maximum of " + o.MaxDaily})
+			limits = append(limits, limit{most: most, daily: true, source: phrase.Label("limit.order", o.MaxDaily)})
 		} else if o.MaxDaily != "" {
-			warnings = append(warnings, "The order's maximum of “"+o.MaxDaily+"” was not understood, so this was not checked against it.")
+			warnings = append(warnings, phrase.Label("limit.unread", o.MaxDaily))
 		}
 	}
 	inADay := func(route string) amount { return l.busiestDay(d, route) }
 	warnings = append(warnings, checkLimits(limits, d.order, kg, parseAmount(full.Dose), inADay)...)
 	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
-		warnings = append(warnings, "This may be a dose of the order for "+candidates[i].Text+". If so, go back and press Give beside that order.")
+		warnings = append(warnings, phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text))
 	}
 	return warnings
 }
 
-func notAsOrdered(given, ordered string) string {
+func notAsOrdered(given, ordered string) phrase.Phrase {
 	if compareAmounts(given, ordered) == agree {
 		return ""
 	}
-	return "The order is for " + ordered + ", and this is " + given + "."
+	return phrase.Say("warning.notAsOrdered", "ordered", ordered, "given", given)
 }
 
-func (l *List) allergyWarnings(drug string) (warnings []string) {
+func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
 	name := l.table.drug(drug)
 	for _, a := range l.allergies {
 		if class, harmful := harms(name, a.name); harmful {
-			warnings = append(warnings, words.Joined(" ", "Allergic to "+words.Joined(" ", a.Substance, words.Bracketed(a.Reaction))+".",
-				words.Around(words.Capital(drug)+" is in the same class: ", class, ".")))
+			warnings = append(warnings, phrase.Join(" ", phrase.Say("warning.allergic", "substance", phrase.Join(" ", a.Substance, phrase.Bracketed(a.Reaction))),
+				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", class))))
 		}
 	}
 	if len(warnings) == 0 && len(l.allergies) > 0 && !name.listed && len(name.classes) == 0 {
-		return []string{"“" + drug + "” was not recognised, and this patient has allergies. Check them yourself."}
+		return []phrase.Phrase{phrase.Say("warning.unrecognised", "drug", drug)}
 	}
 	return warnings
 }
 
 // notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.
-func (l *List) notToBeGiven(d *dose) string {
+func (l *List) notToBeGiven(d *dose) phrase.Phrase {
 	o := d.order
 	if d.named && !d.isExtra() && (o == nil || o.record.Struck) {
-		return "The order" + words.Around(" for ", d.asOrdered().Drug, "") + " is no longer on this chart. Look at what has been corrected."
+		return cmp.Or(phrase.Label("warning.namedOrderGone", d.asOrdered().Drug), phrase.Say("warning.orderGone"))
 	}
 	if o == nil {
 		last := record.Tail(l.byDrug[d.name.key], 1)
@@ -118,25 +119,25 @@ func (l *List) notToBeGiven(d *dose) string {
 	slotTaken := err == nil && slot < o.Due
 	switch {
 	case o.Lapsed && (!d.record.DoneEarlier() || o.stoppedAt <= d.At):
-		return "The order for " + o.Drug + " ended with the stay."
+		return phrase.Say("warning.orderLapsed", "drug", o.Drug)
 	case o.Stopped && (!d.record.DoneEarlier() || o.stoppedAt <= d.At):
-		return "The order for " + o.Drug + " has been stopped."
+		return phrase.Say("warning.orderStopped", "drug", o.Drug)
 	case o.OnHold:
-		return "The order for " + o.Drug + " is on hold."
+		return phrase.Say("warning.orderOnHold", "drug", o.Drug)
 	case o.Completed && o.Shape == Once:
-		return "This order was for one dose, which has been given."
+		return phrase.Say("warning.onceGiven")
 	case o.EndsAt != 0 && o.EndsAt <= d.At:
-		return "The order for " + o.Drug + " ended at " + l.chart.Site.Date(o.EndsAt) + "."
+		return phrase.Say("warning.orderEnded", "drug", o.Drug, "time", l.chart.Site.Date(o.EndsAt))
 	case slotTaken && o.Withheld != nil:
-		return "This dose has just been recorded as not given" + words.Around(": ", o.Withheld.Reason, "") + "."
+		return phrase.Join(phrase.Colon, phrase.Say("warning.justWithheld"), o.Withheld.Reason) + "."
 	case slotTaken:
-		return "Someone has recorded a dose of this order since this form was opened."
+		return phrase.Say("warning.justGiven")
 	}
 	return ""
 }
 
 // tooSoon warns of the nearest dose of the same drug, under any order or none. For a dose from paper that may be a later one.
-func (l *List) tooSoon(d *dose) string {
+func (l *List) tooSoon(d *dose) phrase.Phrase {
 	if d.order != nil && d.order.Shape == Infusion {
 		return "" // it often follows a loading dose, and its rate is changed at any time
 	}
@@ -151,21 +152,21 @@ func (l *List) tooSoon(d *dose) string {
 	if nearest == nil {
 		return ""
 	}
-	given := words.Joined(" ", words.Capital(nearest.asOrdered().Drug), nearest.Dose.Dose, "was given", l.chart.Site.Attribution(nearest.record)) +
-		", " + words.Duration(time.Duration(least)*time.Millisecond)
+	given := phrase.Join(" ", words.Capital(nearest.asOrdered().Drug), nearest.Dose.Dose, phrase.Label("warning.wasGiven", l.chart.Site.Attribution(nearest.record)))
+	apart := words.Duration(time.Duration(least) * time.Millisecond)
 	switch {
 	case nearest.At > d.At+minute:
-		return given + " after this dose."
+		return phrase.Say("warning.givenAfter", "given", given, "apart", apart)
 	case d.order != nil && d.order.interval() > 0:
-		return "This dose is early. " + given + " before."
+		return phrase.Say("warning.early", "given", given, "apart", apart)
 	}
-	return given + " before this dose."
+	return phrase.Say("warning.givenBefore", "given", given, "apart", apart)
 }
 
 // notBegun warns of the first dose of an order that is for later.
-func (l *List) notBegun(d *dose) string {
+func (l *List) notBegun(d *dose) phrase.Phrase {
 	if o := d.order; o != nil && o.Due == 1 && o.StartsAt > max(d.At, d.record.Time)+onTime {
-		return "This dose is early. The first is due at " + l.chart.Site.Date(o.StartsAt) + "."
+		return phrase.Say("warning.notBegun", "time", l.chart.Site.Date(o.StartsAt))
 	}
 	return ""
 }

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // nameUses are the uses of a HumanName, the fittest to stand for a patient first. R4 gives their order no meaning.
@@ -41,9 +42,9 @@ func endedBefore(period gjson.Result, ms int64) bool {
 }
 
 // fhirDeath says that a Patient has died. Only a discharge ends a stay, so it is put before staff to act on.
-func fhirDeath(r *record.Record) string {
+func fhirDeath(r *record.Record) phrase.Phrase {
 	if r.Field("deceasedBoolean") != "true" && r.Field("deceasedDateTime") == "" {
 		return ""
 	}
-	return words.Joined(" ", "said to have died", r.Field("deceasedDateTime"))
+	return phrase.Join(" ", phrase.Say("register.saidDead"), r.Field("deceasedDateTime"))
 }

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // An Identity is who a patient is.
@@ -61,11 +62,15 @@ func (id *Identity) Update(r *record.Record) {
 }
 
 // Particulars puts a registration in words.
-func Particulars(r *record.Record) string {
+func Particulars(r *record.Record) phrase.Phrase {
 	id := identityIn(r)
-	return words.Joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, words.Labelled("age", id.Age), words.Labelled("born", id.Born),
-		words.Labelled("group", id.BloodGroup), words.Labelled("ward", r.Field("ward")), id.Complaint, fhirDeath(r),
-		words.Labelled("allergies:", r.Field([]string{"allergies", "allergy"}...)), words.Labelled("removed:", words.Spaced(words.Joined(", ", r.Cleared()...))))
+	var removed []phrase.Phrase
+	for _, field := range r.Cleared() {
+		removed = append(removed, phrase.Term(words.Spaced(field)))
+	}
+	return phrase.Join(phrase.Comma, cmp.Or(id.Name, id.Alias), phrase.Term(id.Sex), phrase.Label("register.age", id.Age), phrase.Label("register.born", id.Born),
+		phrase.Label("register.group", id.BloodGroup), phrase.Label("register.ward", r.Field("ward")), id.Complaint, fhirDeath(r),
+		phrase.Label("register.allergies", r.Field("allergies", "allergy")), phrase.Label("register.removed", phrase.List(phrase.Comma, removed)))
 }
 
 // A Naming is what the registrations of one wristband call a patient, whichever others it is merged with.

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Rival is one of the people whom the registrations of one wristband describe, when they cannot all be one person.
@@ -80,7 +81,7 @@ func sameBirth(a, b string) bool { return strings.HasPrefix(a, b) || strings.Has
 // Rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
 // are not compared, since whoever merged them has said that they are one person. It is given the discharge that ended
 // the last stay, or nil, and a way to put that in words.
-func (p *Person) Rivals(in *record.Inbox, end *record.Record, say func(*record.Record) string) (rivals []Rival) {
+func (p *Person) Rivals(in *record.Inbox, end *record.Record, say record.Describer) (rivals []Rival) {
 	k := p.Knowledge
 	var bands []string
 	byBand := map[string]record.History{}
@@ -112,14 +113,14 @@ func (p *Person) Rivals(in *record.Inbox, end *record.Record, say func(*record.R
 
 // sharedWristband raises some rivals' registrations. A discharge or a death makes it another alert, which must be
 // acknowledged afresh. So does an acknowledgement of the first by someone who had seen that.
-func (p *Person) sharedWristband(in *record.Inbox, disputed record.History, end *record.Record, say func(*record.Record) string) {
-	headline := "Wristband " + disputed[0].Key(record.PatientType) + " may be on more than one person"
+func (p *Person) sharedWristband(in *record.Inbox, disputed record.History, end *record.Record, say record.Describer) {
+	headline := phrase.Label("alert.sharedWristband", disputed[0].Key(record.PatientType))
 	if end == nil {
 		in.Raise(record.AlertIdentity, headline, disputed, Particulars)
 		return
 	}
 	first := record.AlertID(record.AlertIdentity, disputed)
-	alert := in.Raise(record.AlertIdentity, headline+", and only one may have left. Acknowledging this takes them all off the boards", append(disputed, end), func(r *record.Record) string {
+	alert := in.Raise(record.AlertIdentity, phrase.Label("alert.oneMayHaveLeft", headline), append(disputed, end), func(r *record.Record) phrase.Phrase {
 		if r == end {
 			return say(r)
 		}

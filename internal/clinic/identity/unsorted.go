@@ -2,10 +2,10 @@ package identity
 
 import (
 	"slices"
-	"strconv"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // Unsorted names the records on a chart that may be another patient's, until a split says whose they are.
@@ -18,7 +18,7 @@ type Unsorted struct {
 type doubt struct {
 	holder, other *Person
 	records       record.History
-	why           string
+	why           phrase.Phrase
 	stops         bool // the stopping of an order is in doubt too: it stands, but may have been meant for the other
 }
 
@@ -56,15 +56,15 @@ func (f *Family) doubts() map[*Person][]doubt {
 		switch undo := undoing[tie.ID]; {
 		case from == into:
 		case tie.Kind == record.KindMerge && undo != nil:
-			const why = "Written while the two were merged"
+			why := phrase.Say("alert.whileMerged")
 			whileMerged := func(r *record.Record) bool { return r.Knew(tie) && !r.Knew(undo) }
 			add(doubt{holder: from, other: into, why: why, stops: true}, whileMerged)
 			add(doubt{holder: into, other: from, why: why, stops: true}, whileMerged)
 		case tie.Kind == record.KindSplit && !tie.Struck && len(tie.MovedRecords()) > 0:
-			add(doubt{holder: from, other: into, why: "Written without knowing that they are two patients"}, from.unawareOf(tie))
+			add(doubt{holder: from, other: into, why: phrase.Say("alert.unawareOfSplit")}, from.unawareOf(tie))
 		case tie.Kind == record.KindSplit && tie.Struck && undo != nil && len(tie.MovedRecords()) > 0:
 			whileSplit := func(r *record.Record) bool { return r.Knew(tie) && !r.Knew(undo) }
-			add(doubt{holder: into, other: from, why: "Written while a split stood that is now undone"}, whileSplit)
+			add(doubt{holder: into, other: from, why: phrase.Say("alert.whileSplit")}, whileSplit)
 		}
 	}
 	return found
@@ -134,17 +134,17 @@ func (p *Person) InDoubt() (own, others record.History) {
 }
 
 // Unsorted raises each such doubt, and lists those that are to be settled on this chart. Records are put in words by say.
-func (p *Person) Unsorted(in *record.Inbox, say func(*record.Record) string) (all []Unsorted) {
+func (p *Person) Unsorted(in *record.Inbox, say record.Describer) (all []Unsorted) {
 	in.CutShort = in.CutShort || p.family.cutShort
 	for _, d := range p.doubts() {
 		const mostNamed = 3
 		named := d.records[max(len(d.records)-mostNamed, 0):]
-		headline := d.why + ", so these records on " + d.holder.Survivor + " may belong to " + d.other.Survivor
+		headline := phrase.Say("alert.unsorted", "why", d.why, "holder", d.holder.Survivor, "other", d.other.Survivor)
 		if more := len(d.records) - len(named); more > 0 {
-			headline += ", as may " + strconv.Itoa(more) + " before them"
+			headline += phrase.Comma + phrase.Say("alert.unsortedMore", "count", more)
 		}
 		alert := in.Raise(record.AlertUnsorted, headline, named, say)
-		alert.Remedy = "Open " + d.holder.Survivor + " and sort its records to settle it."
+		alert.Remedy = phrase.Label("remedy.sort", d.holder.Survivor)
 		if d.holder.Survivor != p.Survivor {
 			continue
 		}

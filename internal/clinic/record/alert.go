@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // The kinds of alert.
@@ -39,32 +40,35 @@ const (
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.
 type Alert struct {
-	ID           string       `json:"id"`
-	Kind         string       `json:"kind"`
-	Entity       event.Entity `json:"entity"` // where to write its acknowledgement
-	Text         string       `json:"text"`
-	Time         int64        `json:"time"`
-	Events       []event.ID   `json:"events"`
-	Acknowledged bool         `json:"acknowledged"`
+	ID           string        `json:"id"`
+	Kind         string        `json:"kind"`
+	Entity       event.Entity  `json:"entity"` // where to write its acknowledgement
+	Text         phrase.Phrase `json:"text"`
+	Time         int64         `json:"time"`
+	Events       []event.ID    `json:"events"`
+	Acknowledged bool          `json:"acknowledged"`
 	// Remedy says how to end a dispute, which an acknowledgement does not. It is empty for other alerts.
-	Remedy string `json:"remedy,omitempty"`
+	Remedy phrase.Phrase `json:"remedy,omitempty"`
 	// Hazard marks a danger to the patient. It counts as acknowledged only once it has a Decision.
 	Hazard   bool      `json:"hazard,omitempty"`
 	Decision *Decision `json:"decision,omitempty"`
 }
 
 // Remedies says how to end each kind of dispute.
-var Remedies = map[string]string{
-	AlertTriage: "Triage again to settle it.",
-	AlertPlace:  "Record a move or a discharge to settle it.",
-	AlertGroup:  "Record the group under Details to settle it.",
-	AlertHolder: "Record where the unit is to settle it.",
-	AlertOrder:  "Take the vitals again to settle it.",
+var Remedies = map[string]phrase.Phrase{
+	AlertTriage: phrase.Say("remedy.triage"),
+	AlertPlace:  phrase.Say("remedy.place"),
+	AlertGroup:  phrase.Say("remedy.group"),
+	AlertHolder: phrase.Say("remedy.holder"),
+	AlertOrder:  phrase.Say("remedy.vitals"),
 
-	AlertPlanned:  "Record it again when it happens, or correct it.",
-	AlertReceipt:  "Read its label, and receive it again to settle it.",
-	AlertIdentity: "Split the chart, or say that it is one person, to settle it.",
+	AlertPlanned:  phrase.Say("remedy.planned"),
+	AlertReceipt:  phrase.Say("remedy.receipt"),
+	AlertIdentity: phrase.Say("remedy.identity"),
 }
+
+// A Describer puts a record in words.
+type Describer func(*Record) phrase.Phrase
 
 // An Inbox collects the alerts of one chart.
 type Inbox struct {
@@ -74,7 +78,7 @@ type Inbox struct {
 	decided map[string]*Decision // by alert
 	Alerts  []Alert              // without their texts
 	// texts puts each in words, which costs more than finding it. A long stay can have thousands that are never shown.
-	texts []func() string
+	texts []func() phrase.Phrase
 	// CutShort says that the chart has too much for some check to be made in full.
 	CutShort bool
 }
@@ -89,7 +93,7 @@ func (s Site) NewInbox(entity event.Entity, h History) *Inbox {
 }
 
 // Raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
-func (in *Inbox) Raise(kind, headline string, records History, say func(*Record) string) *Alert {
+func (in *Inbox) Raise(kind string, headline phrase.Phrase, records History, say Describer) *Alert {
 	a := Alert{ID: AlertID(kind, records), Kind: kind, Entity: in.Entity, Remedy: Remedies[kind], Events: make([]event.ID, len(records))}
 	for i, r := range records {
 		a.Events[i] = r.ID
@@ -97,12 +101,12 @@ func (in *Inbox) Raise(kind, headline string, records History, say func(*Record)
 	}
 	a.Acknowledged = in.Acked[a.ID]
 	records = slices.Clone(records)
-	return in.Add(a, func() string {
-		terms := make([]string, len(records))
+	return in.Add(a, func() phrase.Phrase {
+		terms := make([]phrase.Phrase, len(records))
 		for i, r := range records {
-			terms[i] = words.Joined(" ", say(r), in.Site.Attribution(r))
+			terms[i] = phrase.Join(" ", say(r), in.Site.Attribution(r))
 		}
-		return headline + ": " + words.Joined("; ", terms...) + "."
+		return headline + phrase.Colon + phrase.List(phrase.Semicolon, terms) + "."
 	})
 }
 
@@ -117,7 +121,7 @@ func AlertID(kind string, records History) string {
 }
 
 // Add takes an alert that is complete but for its text.
-func (in *Inbox) Add(a Alert, text func() string) *Alert {
+func (in *Inbox) Add(a Alert, text func() phrase.Phrase) *Alert {
 	in.Alerts = append(in.Alerts, a)
 	in.texts = append(in.texts, text)
 	return &in.Alerts[len(in.Alerts)-1]
@@ -159,20 +163,19 @@ func foremost(alerts []Alert, ofAKind int) []bool {
 }
 
 // Attribution gives words such as "by phone 41 at 02:56 on 1 Mar".
-func (s Site) Attribution(r *Record) string {
-	when := "at " + s.Clock(r.At())
+func (s Site) Attribution(r *Record) phrase.Phrase {
 	if who := cmp.Or(r.Field("by"), s.AuthorOf(r.ID)); who != "" {
-		return "by " + who + " " + when
+		return phrase.Say("record.byAt", "who", who, "time", s.Clock(r.At()))
 	}
-	return when
+	return phrase.Say("record.at", "time", s.Clock(r.At()))
 }
 
 // RaiseTooLarge raises a chart that could not be folded in full, if this is one. Acknowledging it would not make the chart right.
 func (in *Inbox) RaiseTooLarge() {
 	if in.CutShort || in.Site.Abridged != nil && in.Site.Abridged.Cut() {
-		alert := Alert{ID: AlertTooLarge, Kind: AlertTooLarge, Entity: in.Entity, Events: []event.ID{}, Remedy: "Read it in an export."}
-		in.Add(alert, func() string {
-			return "This chart is too large to sum up in full. Anything shown of it may be wrong or incomplete."
+		alert := Alert{ID: AlertTooLarge, Kind: AlertTooLarge, Entity: in.Entity, Events: []event.ID{}, Remedy: phrase.Say("remedy.export")}
+		in.Add(alert, func() phrase.Phrase {
+			return phrase.Say("alert.tooLarge")
 		})
 	}
 }

@@ -1,5 +1,7 @@
 package record
 
+import "lifeboat/internal/model/phrase"
+
 // A Decision is what a named carer decided about a hazard, such as to go on giving a drug despite an allergy.
 type Decision struct {
 	By   string `json:"by"`
@@ -9,7 +11,7 @@ type Decision struct {
 
 // RaiseHazard adds an alert about a danger to the patient. A plain acknowledgement does nothing to it: it stays open until
 // its cause is corrected, or an acknowledgement gives both a decision and who made it.
-func (in *Inbox) RaiseHazard(kind, headline string, records History, say func(*Record) string) *Alert {
+func (in *Inbox) RaiseHazard(kind string, headline phrase.Phrase, records History, say Describer) *Alert {
 	alert := in.Raise(kind, headline, records, say)
 	alert.Hazard = true
 	alert.Decision = in.decided[alert.ID]

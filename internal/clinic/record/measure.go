@@ -5,24 +5,25 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Measure is a vital sign, and the fields that a reading of it is in.
 type Measure struct {
-	Name   string
+	Name   phrase.Phrase
 	Fields []string
 }
 
 // Measures are the vital signs that a chart shows.
 var Measures = []Measure{
-	{"pulse", []string{"pulse"}},
-	{"BP", []string{"systolic", "diastolic"}},
-	{"resp", []string{"resp"}},
-	{"SpO2", []string{"spo2"}},
-	{"temp", []string{"temp"}},
-	{"GCS", []string{"gcs"}},
-	{"pain", []string{"pain"}},
-	{"weight (kg)", []string{"weight"}},
+	{phrase.Say("sign.pulse"), []string{"pulse"}},
+	{phrase.Say("sign.pressure"), []string{"systolic", "diastolic"}},
+	{phrase.Say("sign.resp"), []string{"resp"}},
+	{phrase.Say("sign.spo2"), []string{"spo2"}},
+	{phrase.Say("sign.temp"), []string{"temp"}},
+	{phrase.Say("sign.gcs"), []string{"gcs"}},
+	{phrase.Say("sign.pain"), []string{"pain"}},
+	{phrase.Say("sign.weight"), []string{"weight"}},
 }
 
 // In gives the reading that a record has, or nothing. Half a blood pressure shows which half it is.

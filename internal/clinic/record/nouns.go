@@ -1,28 +1,37 @@
 package record
 
-// A KindName is what staff call a kind of record. Lower ranks matter more.
-type KindName struct {
-	rank      int
-	One, many string
-}
+import (
+	"slices"
 
-var nouns = map[string]KindName{
-	KindAllergy:     {0, "allergy", "allergies"},
-	KindDose:        {1, "dose", "doses"},
-	KindOrder:       {2, "drug order", "drug orders"},
-	KindTransfusion: {3, "transfusion", "transfusions"},
-	KindTriage:      {4, "triage", "triages"},
-	KindSurgery:     {5, "surgery note", "surgery notes"},
-	KindCorrection:  {6, "correction", "corrections"},
-	KindMove:        {7, "move", "moves"},
-	KindVitals:      {8, "set of vitals", "sets of vitals"},
-	KindNote:        {9, "note", "notes"},
-}
+	"lifeboat/internal/model/phrase"
+)
 
-// Noun gives what staff call a kind of record.
-func Noun(kind string) KindName {
-	if n, ok := nouns[kind]; ok {
-		return n
+// Noun gives what staff call one record of a kind.
+func Noun(kind string) phrase.Phrase { return phrase.Label("kind.one", namedKind(kind)) }
+
+// namedKinds are the kinds that staff have a word for, the most important first.
+var namedKinds = []string{KindAllergy, KindDose, KindOrder, KindTransfusion, KindTriage, KindSurgery, KindCorrection, KindMove, KindVitals, KindNote}
+
+// countByKind gives words such as "1 allergy, 2 doses and 3 notes".
+func countByKind(records History) phrase.Phrase {
+	counts := map[string]int{}
+	for _, r := range records {
+		counts[namedKind(r.Kind)]++
 	}
-	return KindName{len(nouns), "record", "records"}
+	var parts []phrase.Phrase
+	for _, kind := range append(slices.Clone(namedKinds), "other") {
+		if counts[kind] > 0 {
+			many := phrase.Label("kind.many", kind)
+			parts = append(parts, phrase.Say("kind.counted", "count", counts[kind], "singular", Noun(kind), "several", many))
+		}
+	}
+	last := len(parts) - 1
+	return phrase.Join(phrase.And, phrase.List(phrase.Comma, parts[:last]), parts[last])
+}
+
+func namedKind(kind string) string {
+	if slices.Contains(namedKinds, kind) {
+		return kind
+	}
+	return "other"
 }

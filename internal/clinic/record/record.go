@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // Number reads a field as a number, which may be written as text.
@@ -38,7 +39,7 @@ type Record struct {
 	Entities []event.Entity  `json:"entities"`
 	Time     int64           `json:"time"` // when it was written, by its author's clock, in Unix milliseconds
 	Author   string          `json:"author"`
-	Text     string          `json:"text"`
+	Text     phrase.Phrase   `json:"text"`
 	Body     json.RawMessage `json:"body,omitempty"`
 	Struck   bool            `json:"struck,omitempty"`  // a correction withdrew it
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here

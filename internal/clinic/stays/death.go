@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // OutcomeDied is what a Summary's Discharged says of any death, however its record puts that.
@@ -75,7 +76,7 @@ func OutcomeOf(r *record.Record) string {
 }
 
 // RaiseSignsOfLife raises the last record that suggests that a dead patient is alive. Each ward that one names is told.
-func (c *Chart) RaiseSignsOfLife(in *record.Inbox, w *Whereabouts, say func(*record.Record) string) {
+func (c *Chart) RaiseSignsOfLife(in *record.Inbox, w *Whereabouts, say record.Describer) {
 	if c.Death == nil {
 		return
 	}
@@ -91,7 +92,7 @@ func (c *Chart) RaiseSignsOfLife(in *record.Inbox, w *Whereabouts, say func(*rec
 	if len(signs) == 0 {
 		return
 	}
-	in.Raise(record.AlertDeath, "This patient is recorded as dead, and another record suggests that they are alive. If they are, correct the death",
+	in.Raise(record.AlertDeath, phrase.Say("alert.death"),
 		record.History{c.Death, slices.MaxFunc(signs, record.ByTimeOfCare)}, say)
 	for _, r := range signs.Of(record.KindRegister, record.KindMove) {
 		w.claim(Place{Ward: r.Field("ward")})

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Place is where a patient is.
@@ -60,13 +61,21 @@ func (j *journey) to(next Place) {
 }
 
 // PlaceInWords says where a registration, a move or a discharge leaves the patient.
-func PlaceInWords(r *record.Record) string {
+func PlaceInWords(r *record.Record) phrase.Phrase {
 	ward := r.Field("ward")
 	switch r.Kind {
 	case record.KindDischarge:
-		return words.Joined(" ", "discharged", words.Bracketed(r.Field("outcome")))
+		return phrase.Join(" ", phrase.Say("place.discharged"), phrase.Bracketed(outcomeInWords(r.Field("outcome"))))
 	case record.KindRegister:
-		return words.Joined(" ", "registered", words.Labelled("in ward", ward))
+		return phrase.Join(" ", phrase.Say("place.registered"), phrase.Label("place.inWard", ward))
 	}
-	return words.Joined(" ", "moved", words.Labelled("to ward", ward), words.Labelled("bed", r.Field("bed")))
+	return phrase.Join(" ", phrase.Say("place.moved"), phrase.Label("place.toWard", ward), phrase.Label("place.bed", r.Field("bed")))
+}
+
+// outcomeInWords tells a patient who left from the left side, which other languages have different words for.
+func outcomeInWords(outcome string) phrase.Phrase {
+	if outcome == "left" {
+		return phrase.Say("place.leftUnasked")
+	}
+	return phrase.Term(outcome)
 }

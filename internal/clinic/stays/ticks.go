@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Tick is an item of the daily report that a record has ticked.
@@ -66,11 +67,11 @@ func TickTexts(ticks []Tick) (texts []string) {
 }
 
 // TicksInWords says what a record ticks for the daily report, and what it takes off.
-func TicksInWords(r *record.Record) string {
+func TicksInWords(r *record.Record) phrase.Phrase {
 	if r.Kind != record.KindRegister && r.Kind != record.KindSurgery && r.Kind != record.KindDischarge {
 		return ""
 	}
-	return words.Joined(". ",
-		words.Labelled("For the report:", words.Joined("; ", TickTexts(TicksOf(r))...)),
-		words.Labelled("Taken off the report:", words.Joined("; ", TickTexts(unticks(r))...)))
+	return phrase.Join(". ",
+		phrase.Label("record.ticked", words.Joined("; ", TickTexts(TicksOf(r))...)),
+		phrase.Label("record.unticked", words.Joined("; ", TickTexts(unticks(r))...)))
 }

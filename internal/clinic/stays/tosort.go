@@ -2,12 +2,11 @@ package stays
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // mostListed is how many records one entry of To sort lists. Any others are listed once those have been filed.
@@ -15,8 +14,8 @@ const mostListed = 200
 
 // ToSort lists records that may be of either of two stays. A filing of the Records into Earlier or Later settles it.
 type ToSort struct {
-	Records []event.ID `json:"records"`
-	Text    string     `json:"text"`
+	Records []event.ID    `json:"records"`
+	Text    phrase.Phrase `json:"text"`
 	// Earlier names the stay that has ended, by its discharge. If the patient never left, correcting that settles it too.
 	Earlier event.ID `json:"earlier"`
 	// Later names the present stay, or is New if nobody has yet said that there is one.
@@ -24,7 +23,7 @@ type ToSort struct {
 }
 
 // ToSort gives what could not be filed, and raises it. The records are put in words by say.
-func (c *Chart) ToSort(in *record.Inbox, say func(*record.Record) string) []ToSort {
+func (c *Chart) ToSort(in *record.Inbox, say record.Describer) []ToSort {
 	const mostNamed = 3
 	last := c.Last()
 	earlier := last
@@ -35,33 +34,33 @@ func (c *Chart) ToSort(in *record.Inbox, say func(*record.Record) string) []ToSo
 		return nil
 	}
 	item := ToSort{Earlier: earlier.Discharge.ID, Later: New}
-	headline := "This patient was discharged, and may be back"
+	headline := phrase.Say("alert.mayBeBack")
 	if last.Discharge == nil && !last.mayBePaperwork {
 		item.Later = last.ID.String()
-		headline = "Some care is dated between the last stay and this one"
+		headline = phrase.Say("alert.betweenStays")
 	}
 	records := record.History(slices.Compact(slices.SortedFunc(slices.Values(last.unfiled), record.ByTimeOfCare)))
 	for _, r := range record.Head(records, mostListed) {
 		item.Records = append(item.Records, r.ID)
 	}
 	named := append(record.History{earlier.Discharge}, record.Head(records, mostNamed)...)
-	var lines []string
+	var lines []phrase.Phrase
 	for _, r := range named {
-		lines = append(lines, say(r)+" at "+in.Site.Clock(r.At()))
+		lines = append(lines, say(r)+" "+phrase.Say("record.at", "time", in.Site.Clock(r.At())))
 	}
 	if more := len(records) - mostNamed; more > 0 {
-		lines = append(lines, "And "+strconv.Itoa(more)+" more")
+		lines = append(lines, phrase.Say("alert.andMore", "count", more))
 	}
-	item.Text = words.Joined(". ", lines...) + "."
+	item.Text = phrase.List(". ", lines) + "."
 	// The alert names only the first few, so an acknowledgement of it may not have known of the rest.
 	alert := in.Raise(record.AlertStay, headline, named, say)
 	alert.Acknowledged = false
-	alert.Remedy = "Say which stay it belongs to, under To sort."
+	alert.Remedy = phrase.Say("remedy.stay")
 	return []ToSort{item}
 }
 
 // RaisePlans raises the moves and discharges of an open stay that are dated ahead, until one is recorded as done.
-func (c *Chart) RaisePlans(in *record.Inbox, say func(*record.Record) string) {
+func (c *Chart) RaisePlans(in *record.Inbox, say record.Describer) {
 	last := c.Last()
 	if last.Discharge != nil {
 		return
@@ -69,10 +68,10 @@ func (c *Chart) RaisePlans(in *record.Inbox, say func(*record.Record) string) {
 	moved := last.Landmarks.Of(record.KindMove).Last()
 	for _, r := range record.Tail(last.Records.Of(record.KindMove, record.KindDischarge), record.LeastReach) {
 		if done := r.Kind == record.KindMove && moved != nil && c.knew(moved, r); isPlan(r) && !done {
-			in.Raise(record.AlertPlanned, "This is dated ahead, so it is only a plan", record.History{r}, say)
+			in.Raise(record.AlertPlanned, phrase.Say("alert.plan"), record.History{r}, say)
 		}
 		if r.Kind == record.KindDischarge && isPlan(r) && r.ClockJumped() {
-			in.Raise(record.AlertStay, "This patient may have left already, since the phone's clock may have been slow", record.History{r}, say)
+			in.Raise(record.AlertStay, phrase.Say("alert.mayHaveLeft"), record.History{r}, say)
 		}
 	}
 }

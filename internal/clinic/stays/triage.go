@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Triage is how urgent a patient is. The category is empty until the patient has been triaged.
@@ -56,7 +57,7 @@ func (c *Chart) Triage(in *record.Inbox) Triage {
 	}
 	shown.Disputed = current.Differ(Category)
 	if shown.Disputed {
-		in.Raise(record.AlertTriage, "Triages disagree", current, Category)
+		in.Raise(record.AlertTriage, phrase.Say("alert.triage"), current, func(r *record.Record) phrase.Phrase { return phrase.Term(Category(r)) })
 	}
 	return shown
 }

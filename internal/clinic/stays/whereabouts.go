@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
 )
 
 // Whereabouts is where a patient is, or may be.
@@ -36,7 +37,7 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 		w.Home = &j.home
 	}
 	if disputed := c.disputedPlaces(sharedBand); len(disputed) > 0 {
-		in.Raise(record.AlertPlace, "Records disagree on where this patient is", disputed, PlaceInWords)
+		in.Raise(record.AlertPlace, phrase.Say("alert.place"), disputed, PlaceInWords)
 		for _, r := range disputed.Of(record.KindMove, record.KindRegister) {
 			w.claim(PlaceOf(r))
 		}
@@ -102,7 +103,7 @@ func (c *Chart) disputedPlaces(sharedBand bool) record.History {
 	last := c.Last()
 	if last.Discharge != nil {
 		discharges := c.Current(last.Landmarks.Of(record.KindDischarge).InHistoryOrder())
-		if c.Death != nil || !discharges.Differ(PlaceInWords) {
+		if c.Death != nil || !discharges.Differ(func(r *record.Record) string { return r.Field("outcome") }) {
 			return nil
 		}
 		return discharges
@@ -154,7 +155,7 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 	timeToReturn := d.discharge.UncheckedTime() || move.UncheckedTime() || move.CareTime()-d.discharge.CareTime() > record.CloseCare.Milliseconds() || move.CareTime() < d.discharge.CareTime()
 	carriedOver := func(r *record.Record) bool { return !c.WroteAfter(r, d.discharge) || !c.surelyAfter(r, d.discharge) }
 	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder), carriedOver) {
-		const advice = "If this patient left and came back, triage them again and review their orders. If they never left, correct the discharge"
+		advice := phrase.Say("alert.overruled")
 		in.Raise(record.AlertStay, advice, record.History{d.discharge}, PlaceInWords)
 	}
 }

@@ -1,11 +1,11 @@
 package words
 
 import (
-	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"lifeboat/internal/model/phrase"
 )
 
 const (
@@ -53,20 +53,20 @@ func plainAmount(text string) (number, unit string, ok bool) {
 func ParseNumber(typed string) (float64, error) {
 	plain := strings.TrimSpace(PlainDigits(typed))
 	if !isDecimal(plain) {
-		return 0, fmt.Errorf("“%s” is not a number", typed)
+		return 0, phrase.Error("number.notOne", "typed", typed)
 	}
 	if doubt := Ambiguity(plain); doubt != "" {
-		return 0, errors.New(doubt + ": write one of those")
+		return 0, phrase.Error("number.chooseOne", "doubt", doubt)
 	}
 	n, err := strconv.ParseFloat(toPoint.Replace(plain), 64)
 	if err != nil {
-		return 0, fmt.Errorf("“%s” is too large", typed)
+		return 0, phrase.Error("number.tooLarge", "typed", typed)
 	}
 	return n, nil
 }
 
 // Ambiguity says how a number in some text could be misread a thousandfold, or nothing.
-func Ambiguity(text string) string {
+func Ambiguity(text string) phrase.Phrase {
 	plain := PlainDigits(text)
 	if !strings.ContainsAny(plain, ".,") { // which is quicker than matching
 		return ""
@@ -80,7 +80,7 @@ func Ambiguity(text string) string {
 	if len(small) == len(found) {
 		small += "0" // so that there is a way to type it
 	}
-	return "“" + found + "” could be read as " + small + " or as " + whole + fraction
+	return phrase.Say("number.twoWays", "typed", found, "small", small, "large", whole+fraction)
 }
 
 // PlainDigits puts every script's digits as 0 to 9. It drops the invisible marks that right-to-left keyboards add.

@@ -2,9 +2,10 @@ package words
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+
+	"lifeboat/internal/model/phrase"
 )
 
 // Joined joins the parts that are not empty.
@@ -23,9 +24,6 @@ func Around(prefix, value, suffix string) string {
 // Labelled puts a label before a value, unless that is empty.
 func Labelled(label, value string) string { return Around(label+" ", value, "") }
 
-// Bracketed puts a value in brackets, unless it is empty.
-func Bracketed(value string) string { return Around("(", value, ")") }
-
 // Spaced turns a name such as red_cells into words.
 func Spaced(name string) string { return strings.ReplaceAll(name, "_", " ") }
 
@@ -37,24 +35,11 @@ func Capital(s string) string {
 	return strings.ToUpper(s[:1]) + s[1:]
 }
 
-// Minutes gives words such as "30 minutes" or "4 hours".
-func Minutes(d time.Duration) string {
-	if d > time.Hour && d%time.Hour == 0 {
-		return strconv.Itoa(int(d/time.Hour)) + " hours"
-	}
-	return strconv.Itoa(int(d/time.Minute)) + " minutes"
-}
-
 // Duration gives words such as "2 h 5 min".
-func Duration(d time.Duration) string {
+func Duration(d time.Duration) phrase.Phrase {
 	whole := int(d.Round(time.Minute) / time.Minute)
-	switch {
-	case whole == 0:
-		return "under a minute"
-	case whole < 60:
-		return strconv.Itoa(whole) + " min"
-	case whole%60 == 0:
-		return strconv.Itoa(whole/60) + " h"
+	if whole == 0 {
+		return phrase.Say("time.underAMinute")
 	}
-	return strconv.Itoa(whole/60) + " h " + strconv.Itoa(whole%60) + " min"
+	return phrase.Join(" ", phrase.When(whole >= 60, phrase.Label("time.hours", whole/60)), phrase.When(whole%60 != 0, phrase.Label("time.minutes", whole%60)))
 }

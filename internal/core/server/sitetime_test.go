@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/service/english"
 )
 
 func TestPhonesOutvoteAServerWhoseClockIsFast(t *testing.T) {
@@ -21,7 +22,7 @@ func TestPhonesOutvoteAServerWhoseClockIsFast(t *testing.T) {
 	s.treat(s.phones[0], record.KindDose, `{"drug":"morphine"}`)
 	s.syncAll()
 	if alerts := s.summary().Alerts; len(alerts) > 0 {
-		t.Errorf("a prompt dose raised %q", alerts[0].Text)
+		t.Errorf("a prompt dose raised %q", english.Of(alerts[0].Text))
 	}
 	if site, own := s.expect(server.Whole, 2).AsOf.UnixMilli(), s.phones[0].Status().AsOf; max(site, own) > s.now.Wall {
 		t.Errorf("the site is %d ms in the future, and a phone %d", site-s.now.Wall, own-s.now.Wall)

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/cases"
 )
@@ -25,7 +26,7 @@ type reading map[event.Entity]server.Chart
 type chart struct {
 	event.Entity
 	mark
-	Lacks string `json:"lacks"`
+	Lacks phrase.Phrase `json:"lacks"`
 	// Early is set if the chart is in use, and is given in mid-rebuild because it has what care needs.
 	Early *server.Early `json:"early,omitempty"`
 	// Fingerprint is of this entity's own chains, even if others are merged with it.

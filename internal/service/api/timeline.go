@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/export/jsontext"
 	"lifeboat/internal/service/spool"
 )
@@ -44,6 +45,7 @@ func (c *chart) send(w http.ResponseWriter) error {
 	for _, r := range c.timeline { // the state has some of these too
 		quoteDeepBody(r)
 	}
+	english.Fill(c)
 	head, err := json.Marshal(c)
 	if err != nil {
 		return err
@@ -75,7 +77,7 @@ func appendLine(b []byte, r *record.Record, author string) []byte {
 	b = jsontext.AppendEntities(append(b, `,"entities":`...), r.Entities)
 	b = strconv.AppendInt(append(b, `,"time":`...), r.Time, 10)
 	b = jsontext.AppendString(append(b, `,"author":`...), author)
-	b = jsontext.AppendString(append(b, `,"text":`...), clinic.Describe(r))
+	b = jsontext.AppendString(append(b, `,"text":`...), english.Of(clinic.Describe(r)))
 	if r.Struck {
 		b = append(b, `,"struck":true`...)
 	}

@@ -2,9 +2,10 @@ package app
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"strings"
+
+	"lifeboat/internal/model/phrase"
 )
 
 // lookAt has the phone try an address that it has never been told of, since a browser cannot search the network.
@@ -12,7 +13,7 @@ import (
 func (a *App) lookAt(address string) (any, error) {
 	u, err := url.Parse("https://" + strings.TrimPrefix(strings.ToLower(strings.TrimSpace(address)), "https://"))
 	if err != nil || u.Hostname() == "" || strings.HasSuffix(u.Host, ":") {
-		return nil, errors.New("an address looks like 192.168.1.20:7443")
+		return nil, phrase.Error("refusal.address")
 	}
 	a.typed = []string{"https://" + u.Host}
 	return nil, nil

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
 	"lifeboat/internal/storage/store"
 )
@@ -34,7 +34,7 @@ const (
 	cacheShare  = 6 // the filed charts and the board take one part in this many of the budget
 )
 
-var errNotJoined = errors.New("this phone has not joined a site")
+var errNotJoined = phrase.Error("refusal.notJoined")
 
 // Config is what the app needs from where it runs.
 type Config struct {
@@ -154,12 +154,12 @@ func (a *App) Join(link string) error {
 		return err
 	}
 	if host.Status().Site != invitation.Site {
-		return errors.New("this phone has joined another site meanwhile")
+		return phrase.Error("refusal.joinedAnother")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
 	if err = host.Enrolled(ctx); errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("not done after %v: check the Wi-Fi, have the app open on phones that have joined, and try again", joinTimeout)
+		return phrase.Error("refusal.joinTimeout", "seconds", joinTimeout.Seconds())
 	}
 	return err
 }

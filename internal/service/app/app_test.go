@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/storage/store/memstore"
 )
 
@@ -153,8 +154,8 @@ func TestAFullDiskIsNeverCalledRecorded(t *testing.T) {
 func TestAChartWithoutItsStartIsCalledPartial(t *testing.T) {
 	a := newOffline(t)
 	a.write("P-1", "vitals", `"body":{"pulse":80}`)
-	if chart := ask[Chart](a, "chart", `{"key":"P-1"}`); !strings.Contains(chart.Lacks, "may lack allergies") {
-		t.Errorf("it says %q", chart.Lacks)
+	if chart := ask[Chart](a, "chart", `{"key":"P-1"}`); !strings.Contains(english.Of(chart.Lacks), "may lack allergies") {
+		t.Errorf("it says %q", english.Of(chart.Lacks))
 	}
 }
 
@@ -166,7 +167,7 @@ func TestAProductCodeIsNeededOnlyToTellUnitsApart(t *testing.T) {
 		t.Errorf("got %q", check.Key)
 	}
 	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0701V00"))
-	if check := ask[blood.Check](a, "checkUnit", label); check.Key != "G123498654321" || !strings.Contains(check.Warnings[0], "could be") {
+	if check := ask[blood.Check](a, "checkUnit", label); check.Key != "G123498654321" || !strings.Contains(english.Each(check.Warnings)[0], "could be") {
 		t.Errorf("it guessed between two units: %+v", check)
 	}
 }
@@ -175,7 +176,7 @@ func TestReceivingAUnitAgainDrawsAWarning(t *testing.T) {
 	a := newOffline(t)
 	warnings := func(code string) string {
 		label := fmt.Sprintf(`{"number":"G123498654321H","code":%q,"receiving":true}`, code)
-		return strings.Join(ask[blood.Check](a, "checkUnit", label).Warnings, " ")
+		return strings.Join(english.Each(ask[blood.Check](a, "checkUnit", label).Warnings), " ")
 	}
 	first := warnings("")
 	ask[event.ID](a, "write", `{"type":"blood_unit","key":"G123498654321-E0336V00","kind":"blood_receive","body":{"group":"AB+","product":"red_cells"}}`)
@@ -213,7 +214,7 @@ func TestAFormHearsOfOthersDosesOnce(t *testing.T) {
 	others.Write(1, "P", "vitals", `{}`)
 	for _, want := range []string{"Given: morphine ()", ""} {
 		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P"), Recent: 1}, Entries: others.Entries}}})
-		if got := strings.Join(ask[Status](a, "work", focus).News, "; "); got != want {
+		if got := strings.Join(english.Each(ask[Status](a, "work", focus).News), "; "); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
@@ -228,7 +229,7 @@ func TestAFormIsToldWhenThereIsMoreNewsThanItShows(t *testing.T) {
 	}
 	for _, want := range []int{mostNews + 1, 0} {
 		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P"), Recent: 1}, Entries: others.Entries}}})
-		news := ask[Status](a, "work", `{"focus":{"type":"patient","key":"P"}}`).News
+		news := english.Each(ask[Status](a, "work", `{"focus":{"type":"patient","key":"P"}}`).News)
 		if len(news) != want || want > 0 && !strings.Contains(news[want-1], "Go back to the chart") {
 			t.Errorf("got %q, want %d lines", news, want)
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lifeboat/internal/service/english"
 )
 
 // A nurse is away when an allergy is saved. She meets a replacement that has heard no phone with it, and loses that too.
@@ -40,7 +42,7 @@ func TestAChartIsNotAsOfAServerThatLackedEarlierRecords(t *testing.T) {
 			s.stop()
 			for range 2 { // the second time after a restart
 				nurse.use(time.Minute, onScreen)
-				asOf, lacks := ask[Status](nurse, "status", "null").AsOf, nurse.chart(Query{Key: "P-1"}).Lacks
+				asOf, lacks := ask[Status](nurse, "status", "null").AsOf, english.Of(nurse.chart(Query{Key: "P-1"}).Lacks)
 				if c.standing == rebuilding && (asOf == 0 || asOf > saved.UnixMilli()) {
 					t.Errorf("the charts are as of %v, and lack an allergy of %v: %s", time.UnixMilli(asOf), saved, lacks)
 				}

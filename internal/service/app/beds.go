@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // bedOf gives the bed that a patient in care has, in the form in which beds are compared. It is empty if they have none.
@@ -31,7 +32,7 @@ func byBed(board []clinic.Summary) map[stays.Place][]string {
 }
 
 // bedWarnings warns of a registration or a move into a bed that another patient on the board has.
-func (a *App) bedWarnings(w event.Write) (warnings []string) {
+func (a *App) bedWarnings(w event.Write) (warnings []phrase.Phrase) {
 	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	paperwork := draft.Field("stay") != "" && draft.Field("stay") != stays.New
 	if draft.Kind != record.KindRegister && draft.Kind != record.KindMove || draft.Field("bed") == "" || paperwork {
@@ -42,7 +43,7 @@ func (a *App) bedWarnings(w event.Write) (warnings []string) {
 	bed := stays.Place{Ward: stays.WardKey(ward), Bed: words.Fold(draft.Field("bed"))}
 	for _, key := range record.Head(byBed(a.wardBoard())[bed], 3) {
 		if key != who.Key {
-			warnings = append(warnings, a.about(patient(key))+" is already in bed "+draft.Field("bed")+".")
+			warnings = append(warnings, phrase.Say("warning.bedTaken", "patient", a.about(patient(key)), "bed", draft.Field("bed")))
 		}
 	}
 	return warnings

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Label is what was typed or scanned from a blood unit, and what is about to be done with it. If nothing is, the unit is only looked up.
@@ -67,7 +68,7 @@ func (c *check) lookUp(number string) (found blood.Check, err error) {
 	if err != nil {
 		return found, err
 	}
-	found.Warnings = append([]string{}, c.doubtsOfUnread()...)
+	found.Warnings = append([]phrase.Phrase{}, c.doubtsOfUnread()...)
 	if c.lacksUnit(found.Key, len(site.Kin(unit(found.Key))) > 0) {
 		found.Warnings = append(found.Warnings, partOfUnit)
 	}
@@ -91,8 +92,8 @@ func checkMovement(site clinic.Site, label Label, now int64) (blood.Check, error
 // A Bag is a unit in a list.
 type Bag struct {
 	*blood.Unit
-	Cautions   []string `json:"cautions"`
-	Recipients []Match  `json:"recipients"`
+	Cautions   []phrase.Phrase `json:"cautions"`
+	Recipients []Match         `json:"recipients"`
 }
 
 func (a *App) bag(u *blood.Unit) Bag {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/service/english"
 )
 
 func TestBloodThatIsWrittenUpLaterIsJudgedByItsOwnTime(t *testing.T) {
@@ -17,7 +18,7 @@ func TestBloodThatIsWrittenUpLaterIsJudgedByItsOwnTime(t *testing.T) {
 	for _, use := range []string{`"number":"` + donation + `","moving":"back"`, `"number":"` + donation + `H","patient":"P"`} {
 		for at, want := range map[int64]int{0: 1, left + (20 * time.Minute).Milliseconds(): 0} {
 			if got := ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{%s,"at":%d}`, use, at)); len(got.Warnings) != want {
-				t.Errorf("%s at %d gives %q", use, at, got.Warnings)
+				t.Errorf("%s at %d gives %q", use, at, english.Each(got.Warnings))
 			}
 		}
 	}

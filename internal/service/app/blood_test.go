@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
+	"lifeboat/internal/service/english"
 )
 
 const donation = "G123498654321"
@@ -25,7 +26,7 @@ func (a offline) writeUnit(key, kind, body string) event.ID {
 func (a offline) checks(code, use, key, warning string) {
 	a.t.Helper()
 	got := ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH","code":%q,%s}`, donation, code, use))
-	if got.Key != key || len(got.Warnings) != min(len(warning), 1) || !strings.Contains(strings.Join(got.Warnings, ""), warning) {
+	if got.Key != key || len(got.Warnings) != min(len(warning), 1) || !strings.Contains(strings.Join(english.Each(got.Warnings), ""), warning) {
 		a.t.Errorf("code %q gives %+v, want %s and %q", code, got, key, warning)
 	}
 }
@@ -62,7 +63,7 @@ func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
 	for range a.files().Tidy(now(), spare) {
 		continue
 	}
-	a.checks("", `"receiving":true`, donation, partOfUnit)
+	a.checks("", `"receiving":true`, donation, english.Of(partOfUnit))
 }
 
 func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
@@ -71,7 +72,7 @@ func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
 	a.write("P", "transfusion", fmt.Sprintf(`"also":[{"type":"blood_unit","key":%q}],"body":{}`, donation))
 	a.writeUnit(donation+"-E0336V00", "blood_receive", `{"group":"A+","product":"red_cells"}`)
 	a.settle()
-	if inbox := ask[[]Notice](a, "inbox", "null"); len(inbox) != 1 || !strings.Contains(inbox[0].Text, "Not compatible") {
+	if inbox := ask[[]Notice](a, "inbox", "null"); len(inbox) != 1 || !strings.Contains(english.Of(inbox[0].Text), "Not compatible") {
 		t.Errorf("the inbox is %+v", inbox)
 	}
 	if stock := ask[[]Bag](a, "units", "null"); len(stock) != 0 {

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Query names a chart, and how many of its latest records to give.
@@ -17,7 +18,7 @@ type Query struct {
 
 // A Page is what a patient's chart and a unit's have in common, beyond what the fold gives.
 type Page struct {
-	Lacks    string                   `json:"lacks"`    // one plain sentence
+	Lacks    phrase.Phrase            `json:"lacks"`    // one plain sentence
 	Complete bool                     `json:"complete"` // that sentence is good news
 	Earlier  int                      `json:"earlier"`  // how many records are left out
 	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes, and of colleagues' that have no stamp
@@ -56,7 +57,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	taken := photos(p.Timeline)
 	page := a.page(p.Chains, &p.Timeline, lines)
 	if p.Records == 0 && page.Complete {
-		page.Lacks = "No record has this wristband."
+		page.Lacks = phrase.Say("lacks.noRecord")
 		page.Complete = false
 	}
 	p.Doubt(a.doubtOfDoses(p.Chains))

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
 )
 
@@ -20,10 +21,10 @@ const (
 	lookAgain = 50 * time.Millisecond
 )
 
-const (
-	partOfUnit  = "This phone may lack records of this unit, such as that it was given or discarded."
-	notAllRead  = "This phone is still reading records that it has received, and they have not been checked."
-	notYetHeard = "This phone has not been able to check this chart with the server. It may lack anything recent."
+var (
+	partOfUnit  = phrase.Say("lacks.partOfUnit")
+	notAllRead  = phrase.Say("lacks.notAllRead")
+	notYetHeard = phrase.Say("lacks.notYetHeard")
 )
 
 // A check weighs what staff are about to do. It first reads what the phone has received, and asks the server for
@@ -105,16 +106,16 @@ func (c *check) askHub(charts []event.Entity) (answered bool) {
 	return false
 }
 
-func (c *check) doubtsOfUnread() []string {
+func (c *check) doubtsOfUnread() []phrase.Phrase {
 	if !c.unread {
 		return nil
 	}
 	c.waiting = true
-	return []string{notAllRead}
+	return []phrase.Phrase{notAllRead}
 }
 
 // doubtsOfPatient says so if the chart that a form is checked against may lack what the server has.
-func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []string) {
+func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 	engine := c.host.Status()
 	var partial, unheard bool
 	for _, entity := range who.Chains {
@@ -128,9 +129,9 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []string) {
 	}
 	switch {
 	case partial:
-		return []string{partOfChart}
+		return []phrase.Phrase{partOfChart}
 	case unheard:
-		return []string{notYetHeard}
+		return []phrase.Phrase{notYetHeard}
 	}
 	return nil
 }
@@ -140,12 +141,12 @@ func isMissingAllergy(e event.Entry) bool {
 }
 
 // doubtsOfUnit says so if the phone cannot tell whether a unit has been used.
-func (c *check) doubtsOfUnit(key string) []string {
+func (c *check) doubtsOfUnit(key string) []phrase.Phrase {
 	c.askHub([]event.Entity{unit(key)})
 	u, _ := c.site().Blood().Unit(key) // reading the chart cache cannot fail
 	used := u.Fate == blood.FateTransfused || u.Fate == blood.FateDiscarded
 	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {
-		return []string{partOfUnit}
+		return []phrase.Phrase{partOfUnit}
 	}
 	return nil
 }

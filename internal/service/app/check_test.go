@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // doseWarnings leaves out the question that every dose draws while there is no server.
 func (a offline) doseWarnings(key, drug string) string {
 	a.t.Helper()
-	return strings.TrimSpace(strings.TrimSuffix(a.allDoseWarnings(key, drug), colleaguesUnheard))
+	return strings.TrimSpace(strings.TrimSuffix(a.allDoseWarnings(key, drug), english.Of(colleaguesUnheard)))
 }
 
 func (a offline) allDoseWarnings(key, drug string) string {
@@ -33,7 +34,7 @@ func (a offline) allDoseWarnings(key, drug string) string {
 
 func (a offline) unitWarnings(use string) string {
 	a.t.Helper()
-	return strings.Join(ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH",%s}`, donation, use)).Warnings, " ")
+	return strings.Join(english.Each(ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH",%s}`, donation, use)).Warnings), " ")
 }
 
 // allergyInABacklog gives an app with a form open, whose engine has been sent an allergy in one large run.
@@ -63,7 +64,7 @@ func (a offline) receive() {
 func TestAFormHearsOfAnAllergyThatCameInABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, a := allergyInABacklog(t)
-		if news := strings.Join(ask[Status](a, "work", onForm).News, " "); !strings.Contains(news, "penicillin") {
+		if news := strings.Join(english.Each(ask[Status](a, "work", onForm).News), " "); !strings.Contains(news, "penicillin") {
 			t.Errorf("the form is told %q", news)
 		}
 	})
@@ -133,7 +134,7 @@ func TestAUsedUnitIsKnownForTheWholeMissionWithNoServer(t *testing.T) {
 		ask[UnitChart](a, "unit", query)
 		a.use(time.Second, onScreen)
 		if chart := ask[UnitChart](a, "unit", query); !strings.Contains(asJSON(chart.Timeline), "a rash") {
-			t.Errorf("with a server, its chart says %q, and has %s", chart.Lacks, asJSON(chart.Timeline))
+			t.Errorf("with a server, its chart says %q, and has %s", english.Of(chart.Lacks), asJSON(chart.Timeline))
 		}
 	})
 }
@@ -159,7 +160,7 @@ func TestAPhoneThatNeverMetAUnitAsksTheServerOrSaysThatItCannotTell(t *testing.T
 				t.Errorf("online: %v; its number finds %+v, and %q", online, found, lacks)
 			}
 			other := `{"number":"WBB-014","receiving":true}`
-			if got := ask[blood.Check](a, "checkUnit", other).Warnings; online != (len(got) == 0) {
+			if got := english.Each(ask[blood.Check](a, "checkUnit", other).Warnings); online != (len(got) == 0) {
 				t.Errorf("online: %v; a new unit draws %q", online, got)
 			}
 		})
@@ -179,7 +180,7 @@ func TestAFormSaysThatThePhoneIsBehindOnWhatItIsCheckedAgainst(t *testing.T) {
 			moving := fmt.Sprintf(`{"number":%q,"moving":"out"}`, redCells)
 			return []string{
 				a.doseWarnings("P-1", "morphine"), a.unitWarnings(`"patient":"P-1"`),
-				strings.Join(ask[blood.Check](a, "checkUnit", moving).Warnings, " "),
+				strings.Join(english.Each(ask[blood.Check](a, "checkUnit", moving).Warnings), " "),
 			}
 		}
 		if got := all(); strings.Join(got, "") != "" {
@@ -192,7 +193,7 @@ func TestAFormSaysThatThePhoneIsBehindOnWhatItIsCheckedAgainst(t *testing.T) {
 			longer.Lines = append(longer.Lines, line)
 		}
 		a.files().Adopt(longer, asOf, "A", now())
-		want := []string{partOfChart, partOfChart + " " + partOfUnit, partOfUnit}
+		want := []string{english.Of(partOfChart), english.Of(partOfChart) + " " + english.Of(partOfUnit), english.Of(partOfUnit)}
 		if got := all(); asJSON(got) != asJSON(want) {
 			t.Errorf("a phone that is behind warns %q", got)
 		}
@@ -209,7 +210,7 @@ func TestAnOldChartHasTheRecordsOfEverySpelling(t *testing.T) {
 		a.chartOf("P-104")
 		a.use(time.Second, onScreen)
 		if chart := a.chartOf("P-104"); len(chart.Allergies) != 1 {
-			t.Errorf("the chart has %q, and says %q", kindsOf(chart), chart.Lacks)
+			t.Errorf("the chart has %q, and says %q", kindsOf(chart), english.Of(chart.Lacks))
 		}
 	})
 }
@@ -226,21 +227,21 @@ func TestAReturningPatientsChartDoesNotVouchForAStayThatThePhoneNeverMet(t *test
 		s.stop()
 		late.use(time.Second, onScreen)
 		late.write("P-1", "register", `"body":{"ward":"A"}`)
-		if got := late.chartOf("P-1").Lacks; !strings.Contains(got, doubt) {
+		if got := english.Of(late.chartOf("P-1").Lacks); !strings.Contains(got, doubt) {
 			t.Errorf("a phone that came later says %q", got)
 		}
-		if got := late.chartOf("P-2").Lacks; strings.Contains(got, doubt) {
+		if got := english.Of(late.chartOf("P-2").Lacks); strings.Contains(got, doubt) {
 			t.Errorf("of a listed chart it says %q", got)
 		}
 
 		first = first.idle(0)
 		first.write("P-new", "register", `"body":{"ward":"A"}`)
-		if got := first.chartOf("P-new").Lacks; strings.Contains(got, doubt) {
+		if got := english.Of(first.chartOf("P-new").Lacks); strings.Contains(got, doubt) {
 			t.Errorf("a phone that has met every wristband says %q", got)
 		}
 		first.tidyAfter(40 * 24 * time.Hour)
 		first.write("P-1", "register", `"body":{"ward":"A"}`)
-		if got := first.chartOf("P-1").Lacks; !strings.Contains(got, doubt) {
+		if got := english.Of(first.chartOf("P-1").Lacks); !strings.Contains(got, doubt) {
 			t.Errorf("a phone that has forgotten the wristband says %q", got)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/storage/store/memstore"
 )
 
@@ -150,7 +151,7 @@ func (a offline) differences(want view, strict bool, charts ...string) (found []
 			found = append(found, fmt.Sprintf("%s (warns: %v)\n got %.300s\nwant %.300s", screen, warns, got[same:], want[same:]))
 		}
 	}
-	lacks := ask[Status](a, "status", "null").Lacks
+	lacks := english.Of(ask[Status](a, "status", "null").Lacks)
 	differs("the board: "+lacks, rows(foldedBoard(a.App)), want.board, lacks != "")
 	var units []string
 	for _, u := range ask[[]blood.Unit](a, "units", "null") {
@@ -161,13 +162,13 @@ func (a offline) differences(want view, strict bool, charts ...string) (found []
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, chart := range a.handover() {
-		differs("the sheet: "+chart.Lacks, sheetEntry(chart.Patient), sheetEntry(*want.patients[chart.Key]), !chart.Complete)
+		differs("the sheet: "+english.Of(chart.Lacks), sheetEntry(chart.Patient), sheetEntry(*want.patients[chart.Key]), !chart.Complete)
 	}
 	for _, key := range charts {
 		chart := a.chart(Query{Key: key, Lines: 10})
 		whole := want.patients[key]
 		last := whole.Timeline[max(0, len(whole.Timeline)-10):]
-		differs("a chart: "+chart.Lacks, sheetEntry(chart.Patient)+ids(chart.Timeline), sheetEntry(*whole)+ids(last), !chart.Complete)
+		differs("a chart: "+english.Of(chart.Lacks), sheetEntry(chart.Patient)+ids(chart.Timeline), sheetEntry(*whole)+ids(last), !chart.Complete)
 	}
 	return found
 }

@@ -6,15 +6,15 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
-const (
-	colleaguesUnheard = "There is no server and no other phone has answered, so this phone cannot tell whether a colleague has given this dose. Ask before you give it."
-	mayHaveGiven      = "A colleague may have given this dose. Ask before you give it."
-	phoneUnheard      = "Some phones have not been heard from since the server came back."
-	dosesNotGathered  = "Records are still being gathered, so a colleague may have given this dose. Ask before you give it."
+var (
+	colleaguesUnheard = phrase.Say("warning.colleaguesUnheard")
+	mayHaveGiven      = phrase.Say("warning.mayHaveGiven")
+	phoneUnheard      = phrase.Say("warning.phoneUnheard")
+	dosesNotGathered  = phrase.Say("warning.dosesNotGathered")
 )
 
 // doubtOfDoses says whether a colleague may have recorded a dose on a chart without this phone's knowing.
@@ -34,20 +34,20 @@ func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 }
 
 // doubtsOfColleagues has staff ask before they give a dose that may have been given already.
-func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []string {
+func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.Phrase {
 	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Body: w.Body}})
 	engine, answered := c.host.Status(), c.askHub(who.Chains)
 	switch doubt := c.doubtOfDoses(who.Chains); {
 	case draft.Kind != record.KindDose || !drugs.Given(draft) || !engine.Enrolled:
 	case !serving(engine) && !answered:
-		return []string{colleaguesUnheard}
+		return []phrase.Phrase{colleaguesUnheard}
 	case doubt.Offline:
 		b := c.blindSpotOf(who.Chains, engine)
-		return []string{words.Joined(" ", b.partial, c.nameUnheard(b.unheard), mayHaveGiven)}
+		return []phrase.Phrase{phrase.Join(" ", b.partial, c.nameUnheard(b.unheard), mayHaveGiven)}
 	case doubt.Rebuilding:
-		return []string{dosesNotGathered}
+		return []phrase.Phrase{dosesNotGathered}
 	case doubt.UnheardBefore != 0 && c.mayBeOnUnheardPhone(draft, who.Key, doubt):
-		return []string{phoneUnheard + " " + mayHaveGiven}
+		return []phrase.Phrase{phoneUnheard + " " + mayHaveGiven}
 	}
 	return nil
 }
@@ -86,7 +86,7 @@ type typedDrug struct {
 }
 
 // drugCoverage says what Record will check of a drug, and what it cannot.
-func (a *App) drugCoverage(typed typedDrug) ([]string, error) {
+func (a *App) drugCoverage(typed typedDrug) ([]phrase.Phrase, error) {
 	table, err := a.drugTable()
 	if err != nil {
 		return nil, err

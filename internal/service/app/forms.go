@@ -2,12 +2,12 @@ package app
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A Draft is a write that has not been made yet.
@@ -18,7 +18,7 @@ type Draft struct {
 }
 
 // draft weighs a draft against the chart as it is now, which may have changed since its form was opened.
-func (c *check) draft(d Draft) ([]string, error) {
+func (c *check) draft(d Draft) ([]phrase.Phrase, error) {
 	w, err := event.ParseWrite(d.Write)
 	if err != nil {
 		return nil, err
@@ -30,7 +30,7 @@ func (c *check) draft(d Draft) ([]string, error) {
 		warnings = append(warnings, c.doubtsOfColleagues(w, who)...)
 	}
 	warnings = append(warnings, c.bedWarnings(w)...)
-	return append([]string{}, warnings...), err
+	return phrase.Said(warnings...), err
 }
 
 // readTime gives the moments that a date and time, as a browser's field has them, can mean at the site.
@@ -42,13 +42,13 @@ func momentsOf(typed string, zone *time.Location) (moments []int64, err error) {
 	const firstYear = 2002 // the fold reads no earlier time
 	face, err := time.Parse(layout, typed)
 	if err != nil {
-		return nil, fmt.Errorf("“%s” is not a date and a time", typed)
+		return nil, phrase.Error("refusal.notATime", "typed", typed)
 	}
 	if face.Year() < firstYear {
-		return nil, fmt.Errorf("the year is given as %d; write all four of its digits", face.Year())
+		return nil, phrase.Error("refusal.shortYear", "year", face.Year())
 	}
 	if moments = record.MomentsOf(face, zone); len(moments) == 0 {
-		return nil, fmt.Errorf("the clocks went forward past %s that day, so give the time that they showed", face.Format("15:04"))
+		return nil, phrase.Error("refusal.skippedHour", "time", face.Format("15:04"))
 	}
 	return moments, nil
 }

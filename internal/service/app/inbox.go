@@ -9,18 +9,19 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // bandsUnchecked is said of a unit that went to two wristbands, by a phone that may lack their merge.
-const bandsUnchecked = "This phone has not checked whether this unit's wristbands are one patient's."
+var bandsUnchecked = phrase.Say("lacks.bandsUnchecked")
 
 // A Notice is one thing in the inbox: an alert, or a write of this phone's that the server refused.
 type Notice struct {
 	Alert   *record.Alert `json:"alert,omitempty"`
 	Refused event.ID      `json:"refused,omitzero"`
-	About   string        `json:"about"`
+	About   phrase.Phrase `json:"about"`
 	Entity  event.Entity  `json:"entity"`
-	Text    string        `json:"text"`
+	Text    phrase.Phrase `json:"text"`
 	Time    int64         `json:"time"`
 }
 
@@ -61,8 +62,7 @@ func (a *App) refusals() []Notice {
 		if w.State == event.Refused && !w.Dismissed {
 			what := clinic.Describe(record.NewRecord(&event.Entry{Event: w.Event}))
 			entity := w.Event.Entities[0]
-			text := "The server did not accept this, so it is only on this phone. " + what + ". Reason: " + w.Reason +
-				". Record it again if it is needed: once acknowledged, it is erased when this phone retires."
+			text := phrase.Say("refusal.write", "record", what, "reason", w.Reason)
 			notices = append(notices, Notice{Refused: w.Event.ID, About: a.about(entity), Entity: entity, Text: text, Time: w.Event.Time})
 		}
 	}
@@ -76,15 +76,15 @@ func (a *App) dismiss(id event.ID) any {
 	return nil
 }
 
-func (a *App) about(entity event.Entity) string {
+func (a *App) about(entity event.Entity) phrase.Phrase {
 	if entity.Type == record.UnitType {
-		return "Blood unit"
+		return phrase.Say("blood.title")
 	}
 	card := a.files().Card(entity)
 	if name := cmp.Or(card.Name, card.Alias); name != "" {
-		return name + " (" + entity.Key + ")"
+		return phrase.Join(" ", name, phrase.Bracketed(entity.Key))
 	}
-	return entity.Key
+	return phrase.Plain(entity.Key)
 }
 
 func (a *App) outbox() (writes []phone.Pending) {

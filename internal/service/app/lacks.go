@@ -1,17 +1,16 @@
 package app
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 const (
@@ -91,7 +90,7 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 }
 
 // lacks gives a chart's sentence, and whether it says that nothing that care needs is missing.
-func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentence string, complete bool) {
+func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentence phrase.Phrase, complete bool) {
 	engine := a.host.Status()
 	doubt := record.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine), Live: a.liveCaveat(entities, engine)}
 	var brief, unchecked, past bool
@@ -100,7 +99,7 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentenc
 		standing, named := a.judge(entity, engine)
 		if a.partial(entity, named) || !named && !begun(timeline) {
 			if record.TypeOf(entity) == record.UnitType {
-				return "This phone has only part of this chart.", false
+				return phrase.Say("lacks.part"), false
 			}
 			return partOfChart, false
 		}
@@ -120,24 +119,24 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentenc
 	complete = sentence == clinic.Site{}.Lacks(nil, record.Doubt{})
 	switch {
 	case unchecked && !doubt.Offline:
-		return "This phone is checking this chart with the server. It may lack anything recent.", false
+		return phrase.Say("lacks.checking"), false
 	case past && doubt.Offline:
-		return sentence + " It may lack an earlier stay too, with its allergies.", false
+		return sentence + " " + phrase.Say("lacks.earlierStay"), false
 	case brief && complete:
 		return onlyBrief, false
 	case brief:
 		return onlyBrief + " " + sentence, false
 	case leftOut > 0 && complete:
-		return fmt.Sprintf("Nothing is missing but older notes and vital signs (%d), which the server has.", leftOut), true
+		return phrase.Say("lacks.onlyOlder", "count", leftOut), true
 	case leftOut > 0:
-		return fmt.Sprintf("%s Older notes and vital signs (%d) are not on this phone.", sentence, leftOut), false
+		return sentence + " " + phrase.Say("lacks.older", "count", leftOut), false
 	}
 	return sentence, complete
 }
 
-const (
-	partOfChart = "This phone has only part of this chart, and may lack allergies."
-	onlyBrief   = "This phone has only a summary of this chart, with its allergies, open orders and last doses."
+var (
+	partOfChart = phrase.Say("lacks.partOfChart")
+	onlyBrief   = phrase.Say("lacks.onlyBrief")
 )
 
 // mayHavePast reports whether a patient may have been here before, without this phone's knowing.
@@ -180,31 +179,29 @@ func (a *App) partial(entity event.Entity, named bool) bool {
 func (a *App) asOf(engine phone.Status) int64 { return a.assurance(engine).AsOf }
 
 // boardLacks says how the board and the blood list may differ from the server's, if they may.
-func (a *App) boardLacks(engine phone.Status) string {
-	const unchecked = "This phone has not yet checked with the server who is in care. Patients may be missing, or have left."
+func (a *App) boardLacks(engine phone.Status) phrase.Phrase {
+	unchecked := phrase.Say("board.unchecked")
 	if a.chartCache == nil {
 		return unchecked // the stored board is drawn before anything else is read
 	}
 	_, listedAt := a.chartCache.List()
 	switch n := len(a.lagging()); {
-	case n == 1:
-		return "This phone is behind on one chart. A patient, an allergy or a unit of blood may be missing."
-	case n > 1:
-		return fmt.Sprintf("This phone is behind on %d charts. Patients, allergies and blood may be missing.", n)
+	case n > 0:
+		return phrase.Say("board.behind", "count", n)
 	case !serving(engine) && a.assurance(engine).Standing == rebuilding:
-		return "No server, and the last one was still gathering records. Patients may be missing, or have left."
+		return phrase.Say("board.offlineMidRebuild")
 	case !serving(engine) && listedAt != 0 && a.inTouch():
 		return a.liveBoardLacks(engine)
 	case !serving(engine) && a.inTouch():
-		return words.Joined(" ", unchecked, a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
+		return phrase.Join(" ", unchecked, a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
 	case !serving(engine) && listedAt != 0:
-		return "No server: anything written on other phones since it was last heard is missing."
+		return phrase.Say("board.offline")
 	case !a.listed.fresh() || a.behind.folding:
 		return unchecked
 	case a.rebuilding(engine):
-		return "Records are still being gathered from the phones. Patients may be missing."
+		return phrase.Say("board.rebuilding")
 	case engine.Standing == gaps:
-		return "Some records have not been found. Each chart says whether it may lack any."
+		return phrase.Say("board.gaps")
 	}
 	return ""
 }

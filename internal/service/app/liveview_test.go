@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 const (
@@ -68,7 +69,7 @@ func (a offline) wantDue(state string, unheard ...string) Chart {
 		names = append(names, u.Name)
 	}
 	if got := chart.Orders[0].DueState; got != state || !slices.Equal(names, unheard) {
-		a.t.Fatalf("due is %q with %v unheard, want %q with %v: %s", got, names, state, unheard, chart.Lacks)
+		a.t.Fatalf("due is %q with %v unheard, want %q with %v: %s", got, names, state, unheard, english.Of(chart.Lacks))
 	}
 	return chart
 }
@@ -90,7 +91,7 @@ func TestADoseFormAsksTheHubBeforeItWarns(t *testing.T) {
 			t.Errorf("cefazolin draws: %s", got)
 		}
 		w.hub.Close()
-		if got := w.bea.warningsOf(cefazolinDose); !strings.Contains(got, colleaguesUnheard) {
+		if got := w.bea.warningsOf(cefazolinDose); !strings.Contains(got, english.Of(colleaguesUnheard)) {
 			t.Errorf("with no hub, a dose draws: %s", got)
 		}
 	})
@@ -154,7 +155,7 @@ func TestAnAppThatWasClosedSaysThatItLacksAnotherWardsSavedDose(t *testing.T) {
 		w.reopen(&w.bea)
 		useAll(20*time.Second, w.amal, w.bea, chen)
 		chart := w.bea.wantDue(drugs.DueUnknown)
-		for _, said := range []string{chart.Lacks, ask[Status](w.bea, "status", "null").Lacks, w.bea.warningsOf(morphineDose)} {
+		for _, said := range []string{english.Of(chart.Lacks), english.Of(ask[Status](w.bea, "status", "null").Lacks), w.bea.warningsOf(morphineDose)} {
 			if !strings.Contains(said, "lacks records that were saved between") {
 				t.Errorf("the app says only: %s", said)
 			}
@@ -334,7 +335,7 @@ func TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard(t *testing.T) {
 			w.bea.use(time.Second, onScreen)
 			w.bea.wantDue(drugs.DueUnknown)
 		}
-		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, phoneUnheard) {
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, english.Of(phoneUnheard)) {
 			t.Errorf("a second dose draws: %s", got)
 		}
 	})
@@ -378,7 +379,7 @@ func TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses(t *testing.T) {
 		w.bea.use(time.Minute, onScreen)
 		w.bea.wantDue(drugs.DueYes)
 		w.bea.wantOnBoard(2, 0)
-		if got := w.bea.warningsOf(cefazolinDose); strings.Contains(got, phoneUnheard) {
+		if got := w.bea.warningsOf(cefazolinDose); strings.Contains(got, english.Of(phoneUnheard)) {
 			t.Errorf("a dose that was ordered since draws: %s", got)
 		}
 	})

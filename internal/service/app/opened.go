@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // opened is the chart that was last shown.
@@ -62,7 +63,7 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 
 // news tells someone who is filling in a form of what others have written since the chart was shown to them.
 // The engine will take it that they knew, so a second dose would otherwise raise no alert.
-func (a *App) news(focus event.Entity) (lines []string) {
+func (a *App) news(focus event.Entity) (lines []phrase.Phrase) {
 	if !slices.Contains(a.open.entities, focus) {
 		return nil
 	}
@@ -70,11 +71,11 @@ func (a *App) news(focus event.Entity) (lines []string) {
 	self := a.host.Status().Self.Phone
 	for _, e := range a.open.news {
 		if e.ID.Phone != self {
-			lines = append(lines, clinic.Describe(record.NewRecord(&e))+" ("+site.Author(e.ID)+")")
+			lines = append(lines, phrase.Join(" ", clinic.Describe(record.NewRecord(&e)), phrase.Bracketed(site.Author(e.ID))))
 		}
 	}
 	if a.open.moreNews {
-		lines = append(lines, "More records than these, which may be allergies or doses. Go back to the chart to read them.")
+		lines = append(lines, phrase.Say("warning.moreNews"))
 	}
 	if !a.open.moreNews {
 		a.open.untold = slices.DeleteFunc(a.open.untold, func(at event.Span) bool {

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestAppsKeepTheirWritesAndAgreeWithTheServerThroughOutages(t *testing.T) {
@@ -73,7 +74,7 @@ func (s *shift) run() {
 // warn, since a drawn chart need not have a registration.
 func (a offline) disagreements(want view, key string) []string {
 	found := a.differences(want, false)
-	if lacks := ask[Status](a, "status", "null").Lacks; lacks != "" {
+	if lacks := english.Of(ask[Status](a, "status", "null").Lacks); lacks != "" {
 		found = append(found, lacks)
 	}
 	for range 3 { // each answer may tie another wristband to it

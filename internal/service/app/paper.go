@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // notesOnPaper is how many of the latest notes leave with a patient.
@@ -30,9 +31,9 @@ type Paper struct {
 
 // A Dated is a record in words, with the time of care and who gave it.
 type Dated struct {
-	At   int64  `json:"at"`
-	Text string `json:"text"`
-	By   string `json:"by"`
+	At   int64         `json:"at"`
+	Text phrase.Phrase `json:"text"`
+	By   string        `json:"by"`
 }
 
 // A Course is the doses of one drug that were given.
@@ -75,7 +76,7 @@ func (a *App) paper(key string) Paper {
 		last := given.Doses[len(given.Doses)-1]
 		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
 		if drugs.DrugOf(last) == "" && given.Drug != "" {
-			course.Last.Text += " (" + given.Drug + ")"
+			course.Last.Text += " " + phrase.Bracketed(given.Drug)
 		}
 		paper.Courses = append(paper.Courses, course)
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"lifeboat/internal/service/english"
 )
 
 func TestPaperHasWhatStandsAndSaysWhatIsUnsaved(t *testing.T) {
@@ -28,17 +30,17 @@ func TestPaperHasWhatStandsAndSaysWhatIsUnsaved(t *testing.T) {
 	if len(paper.Courses) != 1 {
 		t.Fatalf("the courses are %+v", paper.Courses)
 	}
-	if c := paper.Courses[0]; c.Doses != 2 || c.First != start+hour || c.Last.At != start+5*hour || !strings.Contains(c.Last.Text, "5 mg") {
+	if c := paper.Courses[0]; c.Doses != 2 || c.First != start+hour || c.Last.At != start+5*hour || !strings.Contains(english.Of(c.Last.Text), "5 mg") {
 		t.Errorf("morphine is %+v", c)
 	}
-	if paper.Arrived != start || paper.Discharge == nil || !strings.Contains(paper.Discharge.Text, "District hospital") {
+	if paper.Arrived != start || paper.Discharge == nil || !strings.Contains(english.Of(paper.Discharge.Text), "District hospital") {
 		t.Errorf("the stay is from %d to %+v", paper.Arrived, paper.Discharge)
 	}
-	if len(paper.Notes) != notesOnPaper || paper.EarlierNotes != 2 || paper.Notes[4].Text != "note 6" {
+	if len(paper.Notes) != notesOnPaper || paper.EarlierNotes != 2 || english.Of(paper.Notes[4].Text) != "note 6" {
 		t.Errorf("the notes are %+v, after %d", paper.Notes, paper.EarlierNotes)
 	}
-	if paper.Unsaved != 14 || paper.Complete || !strings.Contains(paper.Lacks, "No server") {
-		t.Errorf("it has %d unsaved, and says %q", paper.Unsaved, paper.Lacks)
+	if paper.Unsaved != 14 || paper.Complete || !strings.Contains(english.Of(paper.Lacks), "No server") {
+		t.Errorf("it has %d unsaved, and says %q", paper.Unsaved, english.Of(paper.Lacks))
 	}
 }
 
@@ -51,7 +53,7 @@ func TestOnPaperADoseThatNamesOnlyItsOrderIsOfThatDrug(t *testing.T) {
 		a.write("P", "drug_dose", fmt.Sprintf(`"body":{"order":%q}`, order.String()))
 	}
 	courses := ask[Paper](a, "paper", `"P"`).Courses
-	if len(courses) != 2 || courses[0].Doses != 2 || courses[1].Doses != 2 || !strings.Contains(courses[1].Last.Text, "ceftriaxone") {
+	if len(courses) != 2 || courses[0].Doses != 2 || courses[1].Doses != 2 || !strings.Contains(english.Of(courses[1].Last.Text), "ceftriaxone") {
 		t.Errorf("the courses are %+v", courses)
 	}
 }

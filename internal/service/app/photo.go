@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // A photo is two records. The picture is a large body on an entity of its own, and a small record on the patient's
@@ -55,8 +56,8 @@ type PictureQuery struct {
 
 // An Image is a picture as a JPEG in base 64, or else why it cannot be shown.
 type Image struct {
-	JPEG  string `json:"jpeg,omitempty"`
-	Lacks string `json:"lacks,omitempty"`
+	JPEG  string        `json:"jpeg,omitempty"`
+	Lacks phrase.Phrase `json:"lacks,omitempty"`
 }
 
 // picture gives what this phone has, and otherwise asks the server.
@@ -71,9 +72,9 @@ func (a *App) picture(q PictureQuery) Image {
 	engine := a.host.Status()
 	switch {
 	case !serving(engine):
-		return Image{Lacks: "No server: this photo is not on this phone."}
+		return Image{Lacks: phrase.Say("photo.offline")}
 	case a.rebuilding(engine) && !q.Pressed:
-		return Image{Lacks: "The server is gathering records. Photos come last."}
+		return Image{Lacks: phrase.Say("photo.rebuilding")}
 	}
 	// A picture is on no list of charts in use, so nothing else would tell this phone that it has reached the server.
 	last := a.answers[entity]
@@ -83,7 +84,7 @@ func (a *App) picture(q PictureQuery) Image {
 	}
 	a.ask(entity, engine, askAgain)
 	if answered {
-		return Image{Lacks: "This photo has not reached the server."}
+		return Image{Lacks: phrase.Say("photo.notArrived")}
 	}
-	return Image{Lacks: "Fetching this photo…"}
+	return Image{Lacks: phrase.Say("photo.fetching")}
 }

@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
@@ -27,8 +28,8 @@ func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
 		reader.use(10*time.Second, onScreen)
 		show(reader)
 		reader.use(time.Second, onScreen)
-		if got := show(reader); !strings.Contains(got.Lacks, "not reached the server") {
-			t.Errorf("before it is written, the picture lacks %q", got.Lacks)
+		if got := show(reader); !strings.Contains(english.Of(got.Lacks), "not reached the server") {
+			t.Errorf("before it is written, the picture lacks %q", english.Of(got.Lacks))
 		}
 
 		s.forgetSent()
@@ -47,7 +48,7 @@ func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
 		show(reader)
 		reader.use(time.Second, onScreen)
 		if got := show(reader); got.JPEG != jpeg {
-			t.Errorf("another phone is told %q", got.Lacks)
+			t.Errorf("another phone is told %q", english.Of(got.Lacks))
 		}
 		if keys := reader.boardKeys(); len(keys) != 1 || len(ask[Found](reader, "find", `"k"`).Matches) > 0 {
 			t.Errorf("the picture is taken for a patient: %q", keys)

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func (a offline) hasAlert(kind string) bool {
@@ -173,12 +174,12 @@ func TestAMergeInAnotherWardEndsAUnitsAlert(t *testing.T) {
 			var chart UnitChart
 			for range 3 * listHolds / time.Second {
 				if chart = ask[UnitChart](a, "unit", fmt.Sprintf(`{"key":%q}`, redCells)); chart.Complete && len(chart.Alerts) > 0 {
-					t.Fatalf("away %s: the unit's chart has the alert, and says %q", away, chart.Lacks)
+					t.Fatalf("away %s: the unit's chart has the alert, and says %q", away, english.Of(chart.Lacks))
 				}
 				a.use(time.Second, onScreen)
 			}
 			if !chart.Complete || a.hasAlert(record.AlertUnit) {
-				t.Errorf("away %s: in the end it says %q, with %v", away, chart.Lacks, chart.Alerts)
+				t.Errorf("away %s: in the end it says %q, with %v", away, english.Of(chart.Lacks), chart.Alerts)
 			}
 		})
 	}
@@ -196,8 +197,8 @@ func TestAUnitsAlertSaysIfThePhoneLacksTheChartsThatMayHaveEndedIt(t *testing.T)
 		}
 		expect := func(when string, unchecked bool) {
 			for _, n := range ask[[]Notice](a, "inbox", "null") {
-				if strings.Contains(n.Text, "has not checked") != unchecked {
-					t.Errorf("%s, the inbox says %q", when, n.Text)
+				if strings.Contains(english.Of(n.Text), "has not checked") != unchecked {
+					t.Errorf("%s, the inbox says %q", when, english.Of(n.Text))
 				}
 			}
 		}

@@ -2,12 +2,12 @@ package app
 
 import (
 	"encoding/hex"
-	"errors"
 	"slices"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/app/about"
 )
@@ -43,7 +43,7 @@ func (a *App) checkStatement(in statementToCheck) (checkedStatement, error) {
 	site := a.host.Status().Site
 	statement, server, err := about.Open([]byte(in.Signed), site)
 	if err == nil && a.revoked(server) {
-		err = errors.New("that server has been revoked")
+		err = phrase.Error("refusal.serverRevoked")
 	}
 	return checkedStatement{statement, hex.EncodeToString(site[:])}, err
 }

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/storage/store/memstore"
 )
 
@@ -52,8 +53,8 @@ func TestWithNoServerAndNoPagesTheWardIsRightAndOthersCanBeTakenOver(t *testing.
 			for key, whole := range want.patients {
 				chart := a.chart(Query{Key: key})
 				whole.Doubt(record.Doubt{Offline: true})
-				if whole.InCare() && (needs(&chart.Patient) != needs(whole) || strings.Contains(chart.Lacks, "may lack allergies")) {
-					t.Errorf("seed %d: %s says %q, and has\n%s\nwant\n%s", seed, key, chart.Lacks, needs(&chart.Patient), needs(whole))
+				if whole.InCare() && (needs(&chart.Patient) != needs(whole) || strings.Contains(english.Of(chart.Lacks), "may lack allergies")) {
+					t.Errorf("seed %d: %s says %q, and has\n%s\nwant\n%s", seed, key, english.Of(chart.Lacks), needs(&chart.Patient), needs(whole))
 				}
 			}
 		})
@@ -90,7 +91,7 @@ func TestAPhoneThatKeepsUpIsSentNoChartsAndOnlySmallChanges(t *testing.T) {
 			if n%20 == 0 {
 				a.use(time.Second, onScreen)
 			}
-			if lacks := ask[Status](a, "status", "null").Lacks; lacks != "" {
+			if lacks := english.Of(ask[Status](a, "status", "null").Lacks); lacks != "" {
 				t.Fatal(lacks)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // farBehind is how many unread entries it takes before staff are told that the phone is still reading.
@@ -15,35 +16,35 @@ const farBehind = 10_000
 
 // Status is what the frame around every screen shows.
 type Status struct {
-	Site       string      `json:"site"` // the key of the site that the phone has joined, or has asked to
-	Enrolled   bool        `json:"enrolled"`
-	Name       string      `json:"name"`
-	Ward       string      `json:"ward"`
-	Online     bool        `json:"online"`
-	Heard      bool        `json:"heard"`   // the server is at work, though perhaps not for this phone
-	NoRoom     bool        `json:"no_room"` // the phone's storage takes nothing more
-	Refused    bool        `json:"refused"` // the server will have nothing to do with this phone
-	Erased     bool        `json:"erased"`  // the browser has deleted its records, and no other field is set
-	Rebuilding bool        `json:"rebuilding"`
-	WaitingFor int         `json:"waiting_for"` // how many more phones the server needs for its rebuild
-	Troubles   int         `json:"troubles"`    // the bits of wire.Troubles
-	Retiring   bool        `json:"retiring"`
-	Retired    bool        `json:"retired"` // the page must delete the store
-	AsOf       int64       `json:"as_of"`
-	Phones     int         `json:"phones"`
-	Bytes      int64       `json:"bytes"`
-	Local      int         `json:"local"`
-	Sending    int         `json:"sending"`
-	Copies     Copies      `json:"copies"`
-	Last       event.State `json:"last,omitempty"` // of the latest write
-	Inbox      int         `json:"inbox"`
-	Reading    bool        `json:"reading"`
-	Lacks      string      `json:"lacks"` // what the board and the blood list may lack; empty if they are the server's
-	Busy       bool        `json:"busy"`
-	Version    int         `json:"version"`
-	Clock      Clock       `json:"clock"`
-	Zone       string      `json:"zone"`           // of the site, if it has one
-	News       []string    `json:"news,omitempty"` // what others have just written on the chart under a form
+	Site       string          `json:"site"` // the key of the site that the phone has joined, or has asked to
+	Enrolled   bool            `json:"enrolled"`
+	Name       string          `json:"name"`
+	Ward       string          `json:"ward"`
+	Online     bool            `json:"online"`
+	Heard      bool            `json:"heard"`   // the server is at work, though perhaps not for this phone
+	NoRoom     bool            `json:"no_room"` // the phone's storage takes nothing more
+	Refused    bool            `json:"refused"` // the server will have nothing to do with this phone
+	Erased     bool            `json:"erased"`  // the browser has deleted its records, and no other field is set
+	Rebuilding bool            `json:"rebuilding"`
+	WaitingFor int             `json:"waiting_for"` // how many more phones the server needs for its rebuild
+	Troubles   int             `json:"troubles"`    // the bits of wire.Troubles
+	Retiring   bool            `json:"retiring"`
+	Retired    bool            `json:"retired"` // the page must delete the store
+	AsOf       int64           `json:"as_of"`
+	Phones     int             `json:"phones"`
+	Bytes      int64           `json:"bytes"`
+	Local      int             `json:"local"`
+	Sending    int             `json:"sending"`
+	Copies     Copies          `json:"copies"`
+	Last       event.State     `json:"last,omitempty"` // of the latest write
+	Inbox      int             `json:"inbox"`
+	Reading    bool            `json:"reading"`
+	Lacks      phrase.Phrase   `json:"lacks"` // what the board and the blood list may lack; empty if they are the server's
+	Busy       bool            `json:"busy"`
+	Version    int             `json:"version"`
+	Clock      Clock           `json:"clock"`
+	Zone       string          `json:"zone"`           // of the site, if it has one
+	News       []phrase.Phrase `json:"news,omitempty"` // what others have just written on the chart under a form
 }
 
 func (a *App) status() Status {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestFindDropsTheStruckNameOfAnotherWardsPatient(t *testing.T) {
@@ -60,7 +61,7 @@ func TestASummaryWhoseLastDoseIsStruckHasTheOneBeforeOrSaysThatItMayNot(t *testi
 			want := "Morphine was given"
 			if byItself {
 				a.write("P-1", "correction", `"body":`+strike)
-				want = partOfChart
+				want = english.Of(partOfChart)
 			}
 			a.chartOf("P-1")
 			if got := a.doseWarnings("P-1", "morphine"); !strings.Contains(got, want) {

@@ -2,30 +2,29 @@ package app
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/topics"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/live"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // This file says what a phone that is in touch with a hub may still not know.
 
-const (
-	stillCatchingUp = "This phone is still fetching what colleagues have written on this chart."
-	notAllPosts     = "This phone may lack some earlier records of this chart."
-	// mostNamed is how many phones a sentence names. The chart lists them all.
-	mostNamed = 3
+var (
+	stillCatchingUp = phrase.Say("lacks.catchingUp")
+	notAllPosts     = phrase.Say("lacks.notAllPosts")
 )
+
+// mostNamed is how many phones a sentence names. The chart lists them all.
+const mostNamed = 3
 
 // An Unheard is a phone that may have recorded care which is not shown.
 type Unheard struct {
@@ -36,8 +35,8 @@ type Unheard struct {
 
 // A blindSpot is what the live view cannot vouch for on one chart.
 type blindSpot struct {
-	alone   bool   // no hub is in touch
-	partial string // why the chart may lack even what the hub has heard
+	alone   bool          // no hub is in touch
+	partial phrase.Phrase // why the chart may lack even what the hub has heard
 	unheard []Unheard
 }
 
@@ -71,7 +70,7 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 }
 
 // missedSaved says so if the server saved records after this app's last sync, which no hub can give it.
-func (a *App) missedSaved(engine phone.Status) string {
+func (a *App) missedSaved(engine phone.Status) phrase.Phrase {
 	var last event.Position
 	a.view(func(v *live.View) { last = v.Unposted() })
 	switch asOf := a.asOf(engine); {
@@ -80,7 +79,7 @@ func (a *App) missedSaved(engine phone.Status) string {
 	case asOf == 0:
 		return notAllPosts
 	default:
-		return "This phone lacks records that were saved between " + record.Site(a.site()).Clock(asOf) + " and the loss of the server."
+		return phrase.Say("lacks.missedSaved", "time", record.Site(a.site()).Clock(asOf))
 	}
 }
 
@@ -144,27 +143,27 @@ func (a *App) unheardIn(wards []string, engine phone.Status) (unheard []Unheard)
 }
 
 // nameUnheard gives a sentence that names the first few of some phones, or nothing if there are none.
-func (a *App) nameUnheard(unheard []Unheard) string {
+func (a *App) nameUnheard(unheard []Unheard) phrase.Phrase {
 	if len(unheard) == 0 {
 		return ""
 	}
-	var parts []string
+	var parts []phrase.Phrase
 	site := a.site()
 	for _, u := range unheard[:min(len(unheard), mostNamed)] {
 		if u.Since == 0 {
-			parts = append(parts, u.Name)
+			parts = append(parts, phrase.Plain(u.Name))
 		} else {
-			parts = append(parts, u.Name+" since "+record.Site(site).Clock(u.Since))
+			parts = append(parts, phrase.Say("lacks.phoneSince", "phone", u.Name, "time", record.Site(site).Clock(u.Since)))
 		}
 	}
 	if more := len(unheard) - mostNamed; more > 0 {
-		parts = append(parts, fmt.Sprintf("or %d more", more))
+		parts = append(parts, phrase.Say("lacks.morePhones", "count", more))
 	}
-	return "No word from " + strings.Join(parts, ", ") + "."
+	return phrase.Say("lacks.noWord", "phones", phrase.List(phrase.Comma, parts))
 }
 
 // liveCaveat takes the place of a chart's word that it is only as of the last server. It is empty if that word stands.
-func (a *App) liveCaveat(chains []event.Entity, engine phone.Status) string {
+func (a *App) liveCaveat(chains []event.Entity, engine phone.Status) phrase.Phrase {
 	if serving(engine) {
 		return ""
 	}
@@ -172,20 +171,20 @@ func (a *App) liveCaveat(chains []event.Entity, engine phone.Status) string {
 	if b.alone {
 		return ""
 	}
-	return words.Joined(" ", cmp.Or(b.partial, "No server: this chart has what the phones in touch have written."), a.nameUnheard(b.unheard))
+	return phrase.Join(" ", cmp.Or(b.partial, phrase.Say("lacks.live")), a.nameUnheard(b.unheard))
 }
 
 // liveBoardLacks is boardLacks for a phone that is in touch with a hub.
-func (a *App) liveBoardLacks(engine phone.Status) string {
-	sentence := "No server: this has what the phones in touch have written."
+func (a *App) liveBoardLacks(engine phone.Status) phrase.Phrase {
+	sentence := phrase.Say("board.live")
 	a.view(func(v *live.View) {
 		for _, topic := range []post.Topic{topics.Ward(a.board.Ward), topics.Patients, topics.Blood} { // the last to be caught up on
 			if v.CatchingUp(topic) {
-				sentence = "No server: this phone is still fetching what colleagues have written."
+				sentence = phrase.Say("board.catchingUp")
 			} else if !v.Covers(topic) {
-				sentence = "No server: patients and blood from early in this outage may be missing."
+				sentence = phrase.Say("board.earlyOutage")
 			}
 		}
 	})
-	return words.Joined(" ", cmp.Or(a.missedSaved(engine), sentence), a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
+	return phrase.Join(" ", cmp.Or(a.missedSaved(engine), sentence), a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
 }

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
+	"lifeboat/internal/service/english"
 )
 
 // idle lets time pass for an app that has no server, and then has it tidy its charts.
@@ -59,7 +60,7 @@ func TestUnsentWritesStayOnTheirChartsHoweverLongThereIsNoServer(t *testing.T) {
 		a.write("P-8", "allergy", `"body":{"substance":"penicillin"}`)
 		a.tidyAfter(40 * 24 * time.Hour)
 		if chart := a.chartOf("P-8"); len(chart.Allergies) != 2 || len(ask[Found](a, "find", `"Walk"`).Matches) != 1 {
-			t.Errorf("the chart has %q, and says %q", kindsOf(chart), chart.Lacks)
+			t.Errorf("the chart has %q, and says %q", kindsOf(chart), english.Of(chart.Lacks))
 		}
 	})
 }
@@ -96,8 +97,8 @@ func TestPhotosLeaveRoomForAChartWithUnsentWrites(t *testing.T) {
 		if chart := a.chartOf("P-8"); !slices.Contains(kindsOf(chart), record.KindAllergy) {
 			t.Errorf("the chart has %q", kindsOf(chart))
 		}
-		if image := ask[Image](a, "picture", `{"key":"0"}`); image.JPEG == "" || strings.Contains(image.Lacks, "not on this phone") {
-			t.Errorf("of its own unsent photo it says %q", image.Lacks)
+		if image := ask[Image](a, "picture", `{"key":"0"}`); image.JPEG == "" || strings.Contains(english.Of(image.Lacks), "not on this phone") {
+			t.Errorf("of its own unsent photo it says %q", english.Of(image.Lacks))
 		}
 		if got := bytesIn(a.cache); got > 100_000 {
 			t.Errorf("the charts take %d bytes", got)

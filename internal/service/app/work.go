@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/phrase"
 )
 
 const (
@@ -24,9 +25,9 @@ const (
 // pace is when the recurring jobs were last done, and what is left to do.
 type pace struct {
 	synced time.Time
-	unread int    // entries
-	lacks  string // as the screens were last told
-	copied int    // writes of the outbox, likewise
+	unread int           // entries
+	lacks  phrase.Phrase // as the screens were last told
+	copied int           // writes of the outbox, likewise
 	// subscribed is the app's version when the engine was last told which topics the screens rest on.
 	subscribed int
 

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/service/english"
 )
 
 // The keys of rows sort as their lists do.
@@ -121,7 +122,8 @@ func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row) bo
 	})
 }
 
-func encodeRow(state any, chains []event.Entity, wards []string) ([]byte, error) {
+func encodeRow[State any](state *State, chains []event.Entity, wards []string) ([]byte, error) {
+	english.Fill(state)
 	text, err := json.Marshal(state)
 	return pack.Encode(Row{JSON: text, Chains: chains, Wards: wards, Edition: rand.Uint64()}), err
 }
@@ -136,7 +138,7 @@ func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (
 	rows := items{}
 	for _, sum := range inCare {
 		rank := string(rune('9' - sum.Urgency()))
-		if rows[boardPrefix+rank+sum.Key], err = encodeRow(sum, chains, sum.Wards()); err != nil {
+		if rows[boardPrefix+rank+sum.Key], err = encodeRow(&sum, chains, sum.Wards()); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 // longestAsked is the most bytes of a name or a number that is looked for.
@@ -151,7 +152,7 @@ func remembered(known map[string]bool, text, asked string, names func(text, aske
 func foundOf(site clinic.Site, r *record.Record, c clinic.Case) Found {
 	return Found{
 		ID: r.ID, Kind: r.Kind, At: r.Began(), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(record.UnitType),
-		Text: shortened(clinic.Describe(r)), By: shortened(r.Field("by")), Recorder: shortened(r.Field("recorder")), Author: site.Author(r.ID),
+		Text: shortened(english.Of(clinic.Describe(r))), By: shortened(r.Field("by")), Recorder: shortened(r.Field("recorder")), Author: site.Author(r.ID),
 	}
 }
 

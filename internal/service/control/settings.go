@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/zones"
 )
 
@@ -48,7 +49,7 @@ func (c *Client) SetZone(ctx context.Context, name string) error {
 // CheckDrugs says what is wrong with a site's own table of drugs, if anything.
 func CheckDrugs(table string) error {
 	_, err := drugs.ParseTable(table, "")
-	return cmp.Or(checkTableText(table), err)
+	return cmp.Or(checkTableText(table), english.Error(err))
 }
 
 // CheckDrugClasses says what is wrong with a table of classes of drug, if anything.
@@ -57,7 +58,7 @@ func CheckDrugClasses(table string) error {
 	if err == nil && (table == "" || !parsed.HasClasses()) {
 		err = errors.New("the table has no classes")
 	}
-	return cmp.Or(checkTableText(table), err)
+	return cmp.Or(checkTableText(table), english.Error(err))
 }
 
 func checkTableText(table string) error {

@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/english"
 )
 
 // A drawn is a random history, and its full charts by the keys that stand for their patients.
@@ -106,7 +107,7 @@ func (d drawn) checkCSV() {
 		for _, r := range p.Timeline {
 			if first, _ := d.site.Summary(r.Key(record.PatientType)); first.Key == key || first.MergedInto == key {
 				row := rows[r.ID.String()]
-				d.same("the row of "+clinic.Describe(r), []string{row["patient"], row["struck"]}, []string{key, fmt.Sprint(r.Struck)})
+				d.same("the row of "+english.Of(clinic.Describe(r)), []string{row["patient"], row["struck"]}, []string{key, fmt.Sprint(r.Struck)})
 			}
 		}
 	}

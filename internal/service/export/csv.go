@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 // byteOrderMark begins a CSV file, since spreadsheets take one without it for Latin-1.
@@ -50,7 +51,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(clinic.Describe(r)), strconv.FormatBool(r.Struck), string(e.Body), label,
+			inert(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), string(e.Body), label,
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
 		)

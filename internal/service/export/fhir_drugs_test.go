@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func TestEachShapeOfOrderReadsBackFromItsOwnExport(t *testing.T) {
@@ -22,8 +23,8 @@ func TestEachShapeOfOrderReadsBackFromItsOwnExport(t *testing.T) {
 		s := clinictest.New()
 		s.Write(1, "P", "drug_order", `{"drug":"morphine","route":"IV",%s}`, fields)
 		s.Write(0, "Q", "drug_order", "%s", gjson.Get(exportOf(t, s, "fhir"), `..#(resourceType=="MedicationRequest")`).Raw)
-		want := clinic.Describe(record.NewRecord(&s.Entries[0]))
-		if got := clinic.Describe(record.NewRecord(&s.Entries[1])); got != want {
+		want := english.Of(clinic.Describe(record.NewRecord(&s.Entries[0])))
+		if got := english.Of(clinic.Describe(record.NewRecord(&s.Entries[1]))); got != want {
 			t.Errorf("%s reads as %q, want %q", s.Entries[1].Body, got, want)
 		}
 		if csv := exportOf(t, s, "csv"); strings.Count(csv, want) != 3 { // each row's text, and the note in the second's body

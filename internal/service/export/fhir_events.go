@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/service/english"
 )
 
 // eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
@@ -63,7 +64,9 @@ func (n *notes) subject(r *record.Record) member {
 }
 
 // note carries the chart's own line, which has the fields that the resource has no place for.
-func note(r *record.Record) member { return member{"note", list{concept(clinic.Describe(r))}} }
+func note(r *record.Record) member {
+	return member{"note", list{concept(english.Of(clinic.Describe(r)))}}
+}
 
 func triage(r *record.Record, chart *notes) object {
 	t := stays.TriageOf(r)
@@ -147,7 +150,7 @@ func document(r *record.Record, chart *notes, units list) object {
 		status(r, "current"), chart.subject(r),
 		{"type", concept(r.Kind)},
 		{"date", instant(r.Time)},
-		{"description", clinic.Describe(r)},
+		{"description", english.Of(clinic.Describe(r))},
 		{"content", list{object{{"attachment", attachment}}}},
 		{"context", object{{"related", units}}},
 	})

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/english"
 )
 
 func chartOf(t *testing.T, s *clinictest.Story, key string) clinic.Case {
@@ -54,7 +55,7 @@ func TestAFHIROrderEndsWithItsFirstDoseOnlyIfItIsForOne(t *testing.T) {
 			s.Write(0, "P", "drug_order", `{"resourceType":"MedicationRequest","status":"active","drug":"x","dosageInstruction":[%s]}`, dosage)
 			s.Write(1, "P", "drug_dose", `{"drug":"x","route":"IV"}`)
 			inFHIR(t, s, "MedicationRequest", "status", `["`+want+`"]`)
-			line := clinic.Describe(record.NewRecord(&s.Entries[0]))
+			line := english.Of(clinic.Describe(record.NewRecord(&s.Entries[0])))
 			asNeeded := strings.Contains(dosage, "asNeeded")
 			if strings.Contains(line, "Not understood") != (want == "active" && !asNeeded) || (line == "Ordered: x as needed") != asNeeded {
 				t.Errorf("its line is %q", line)
@@ -147,7 +148,7 @@ func TestAFHIROrderKeepsItsStart(t *testing.T) {
 		s.Write(0, "P", "drug_order", `{"resourceType":"MedicationRequest","status":"active","drug":"x","dosageInstruction":[{"timing":%s}]}`, timing)
 		s.Write(0, "P", "drug_order", `{"drug":"y"}`)
 		inFHIR(t, s, "MedicationRequest", "[dosageInstruction.0.timing.repeat.boundsPeriod.start]", `[["2026-03-06T08:00:00Z"],[]]`)
-		if line := clinic.Describe(record.NewRecord(&s.Entries[0])); !strings.Contains(line, "from 6 Mar 2026 08:00 UTC") {
+		if line := english.Of(clinic.Describe(record.NewRecord(&s.Entries[0]))); !strings.Contains(line, "from 6 Mar 2026 08:00 UTC") {
 			t.Errorf("its line is %q", line)
 		}
 	}
