@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -18,6 +19,7 @@ var wordings = map[string]record.Describer{
 		return phrase.Join(phrase.Colon, phrase.Say("register.title"), identity.Particulars(r))
 	},
 	record.KindFiling:      describeFiling,
+	record.KindTask:        tasks.Describe,
 	record.KindSplit:       describeSplit,
 	record.KindVitals:      describeVitals,
 	record.KindOrder:       drugs.DescribeOrder,
@@ -76,6 +78,7 @@ func ProcedureOf(r *record.Record) string {
 }
 
 func describeSurgery(r *record.Record) phrase.Phrase {
+	back, timed := r.Moment("return_at")
 	title := phrase.Say("surgery.title")
 	if r.Field("addendum_to") != "" {
 		title = phrase.Say("surgery.addendum")
@@ -87,7 +90,7 @@ func describeSurgery(r *record.Record) phrase.Phrase {
 		phrase.Label("surgery.findings", r.Field("findings")),
 		phrase.Label("surgery.bloodLoss", r.Field("blood_loss_ml")),
 		phrase.Label("surgery.packsLeft", r.Field("packs_left")),
-		phrase.Label("surgery.plannedReturn", r.Field("planned_return")),
+		phrase.Label("surgery.plannedReturn", phrase.Join(phrase.Comma, r.Field("planned_return"), phrase.When(timed, r.Zoned(back)))),
 		phrase.Label("surgery.anaesthesia", r.Field("anaesthesia")),
 		phrase.Label("surgery.team", r.Field("team"))))
 }

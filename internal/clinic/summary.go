@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 )
 
@@ -19,6 +20,8 @@ type Summary struct {
 	stays.Whereabouts
 	Allergies []drugs.Allergy `json:"allergies"`
 	drugs.Brief
+	// Open is what is left to do besides doses. See Tasks.
+	Open tasks.Open `json:"-" cbor:"open"`
 	// Rivals are the people who may share the wristband. The identity then names them all.
 	Rivals []identity.Rival `json:"rivals,omitempty"`
 	// Unsorted are the records that may be another patient's.
@@ -168,6 +171,7 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, error) {
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
+	sum.Open = tasks.Fold(p.stays.Last().Records)
 	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0
 	k := p.Knowledge
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
@@ -191,4 +195,15 @@ func (p person) stayEnds() func(*record.Record) *record.Record {
 		}
 		return p.stays.End(r)
 	}
+}
+
+// Tasks gives all that is to be done for the patient, soonest first. What was open when they left stays, since whoever
+// takes over their care must know of it.
+func (sum Summary) Tasks() []tasks.Task {
+	all := append(append([]tasks.Task{}, sum.Open.Recorded...), tasks.Doses(sum.Brief)...)
+	if sum.Discharged == "" && len(sum.Stays) > 0 {
+		all = append(all, sum.Open.NextObservations(sum.Triage.Category, sum.Stays[len(sum.Stays)-1].Arrived)...)
+	}
+	slices.SortFunc(all, tasks.SoonestFirst)
+	return all
 }

@@ -14,7 +14,8 @@ import (
 var forms = map[string][]record.Form{
 	record.KindOrder:        {{Field: "stop", Fits: record.Gives(record.RefOf)}},
 	record.KindDose:         {{Field: "given", Fits: record.IsFlag}, {Field: "order", Fits: drugs.NamesOrder}},
-	record.KindSurgery:      {{Field: "start", Fits: record.IsMoment}, {Field: "end", Fits: record.IsMoment}},
+	record.KindSurgery:      {{Field: "start", Fits: record.IsMoment}, {Field: "end", Fits: record.IsMoment}, {Field: "return_at", Fits: record.IsMoment}},
+	record.KindTask:         {{Field: "due", Fits: record.IsMoment}, {Field: "done", Fits: record.Gives(record.RefOf)}},
 	record.KindTransfusion:  {{Field: "emergency", Fits: record.IsFlag}},
 	record.KindRegister:     {{Field: "blood_group", Fits: blood.IsGroupField}},
 	record.KindBloodReceive: {{Field: "group", Fits: blood.IsGroupField}, {Field: "expires", Fits: blood.IsExpiry}},

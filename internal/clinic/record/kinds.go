@@ -28,13 +28,14 @@ const (
 	KindCorrection    = "correction"
 	KindAcknowledge   = "acknowledge"
 	KindFiling        = "filing"
+	KindTask          = "task"
 )
 
 // EssentialKinds are the kinds that a rebuild fetches first, and that phones keep longest.
 var EssentialKinds = []string{
 	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,
 	KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard,
-	KindMerge, KindSplit, KindMove, KindDischarge, KindCorrection, KindFiling,
+	KindMerge, KindSplit, KindMove, KindDischarge, KindCorrection, KindFiling, KindTask,
 }
 
 // Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.

@@ -106,6 +106,9 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 	}
 	switch {
 	case record.Observation(kind) && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
+		if kind == record.KindVitals {
+			l.Patient.Open.Observe(record.NewRecord(e))
+		}
 	case record.Observation(kind) || kind == record.KindDose || kind == record.KindOrder || kind == record.KindSurgery:
 		if _, waiting := b.later[entity]; !waiting {
 			b.later[entity] = (time.Since(b.loaded) + min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)

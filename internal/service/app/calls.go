@@ -60,6 +60,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return json.Marshal(file)
 	case "handoverFile":
 		return call(argument, a.handoverFile)
+	case "due":
+		return call(argument, sure(a.due))
 	case "find":
 		return call(argument, sure(a.find))
 	case "chart":

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -29,7 +30,10 @@ type Page struct {
 type Chart struct {
 	clinic.Patient
 	Page
-	Photos []Photo `json:"photos"`
+	Photos []Photo      `json:"photos"`
+	Tasks  []tasks.Task `json:"tasks"`
+	// RepeatMin is the interval that was given with the last vital signs, in minutes.
+	RepeatMin float64 `json:"repeat_min,omitempty"`
 	// Unheard is the phones that may have given a dose unseen, while there is a hub and no server.
 	Unheard []Unheard `json:"unheard,omitempty"`
 }
@@ -67,7 +71,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
-	chart := Chart{Patient: p, Page: page, Photos: taken}
+	chart := Chart{Patient: p, Page: page, Photos: taken, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.Every.Minutes()}
 	if engine := a.host.Status(); !serving(engine) {
 		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard
 	}

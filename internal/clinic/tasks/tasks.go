@@ -1,0 +1,160 @@
+// Package tasks says what is still to be done for a patient, and by when. docs/clinical-rules.md gives its rules for staff.
+//
+// It keeps these invariants:
+//
+//  1. A tourniquet, packs or a return to theatre stay open until a record says that they are done, or their own record is
+//     corrected. Neither time nor a later operation closes them, since that operation may have been on another wound.
+//  2. Every task has a time, so that none can sink out of sight. Where staff gave none, a default says so.
+//  3. Nothing is read from free text.
+package tasks
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+)
+
+// The kinds of task.
+const (
+	Dose         = "dose"
+	Observations = "observations"
+	Tourniquet   = "tourniquet"
+	Packs        = "packs"
+	Theatre      = "theatre"
+	Other        = "other"
+)
+
+// dueAfter is how long after its start each kind of task is due, if staff gave no time. Any other is due at once.
+var dueAfter = map[string]time.Duration{Tourniquet: 2 * time.Hour, Packs: 24 * time.Hour, Theatre: 24 * time.Hour}
+
+// observeEvery is how often vital signs are due in each triage category, if the last set gave no interval.
+var observeEvery = map[string]time.Duration{"red": time.Hour, "yellow": 4 * time.Hour}
+
+const observeOthersEvery = 12 * time.Hour
+
+// A Task is one thing to be done for a patient. Its times are in Unix milliseconds.
+type Task struct {
+	Kind  string `json:"kind"`
+	Due   int64  `json:"due"`
+	Since int64  `json:"since,omitempty"` // when it began or, for observations, when they were last taken
+	// Text is staff's own words: the drug, the limb, the number of packs or the plan.
+	Text string `json:"text,omitempty"`
+	// Record opened the task, and is what a record names to close it. It is zero for a dose and for observations.
+	Record event.ID `json:"record,omitzero"`
+	// ByDefault says that nobody gave the time at which it is due.
+	ByDefault bool `json:"by_default,omitempty"`
+	// Unsure says that a colleague may have done it already, without the reader's knowing.
+	Unsure bool `json:"unsure,omitempty"`
+	// Allergy has the substances of the allergies that a dose matches.
+	Allergy string `json:"allergy,omitempty"`
+}
+
+// Open is what a stay's records say is still to be done, apart from its doses.
+type Open struct {
+	Recorded []Task
+	// Observed is when vital signs were last taken, and Every the interval that was given with them. Either may be zero.
+	Observed int64
+	Every    time.Duration
+}
+
+// Fold reads the records of one stay that stand.
+func Fold(stay record.History) (open Open) {
+	type closing struct {
+		kind   string
+		record event.ID
+	}
+	done := map[closing]bool{}
+	for _, r := range stay {
+		switch {
+		case r.Kind == record.KindVitals:
+			open.Observe(r)
+		case r.Kind == record.KindSurgery:
+			open.Recorded = append(open.Recorded, afterOperation(r)...)
+		case r.Kind == record.KindTask && r.Field("done") != "":
+			done[closing{kindOf(r), r.Ref("done")}] = true
+		case r.Kind == record.KindTask:
+			open.Recorded = append(open.Recorded, newTask(r, kindOf(r), r.Field("text"), r.CareTime(), "due"))
+		}
+	}
+	open.Recorded = slices.DeleteFunc(open.Recorded, func(t Task) bool { return done[closing{t.Kind, t.Record}] })
+	return open
+}
+
+// Observe takes in one more set of vital signs, in any order. A weight alone is not a set.
+func (o *Open) Observe(r *record.Record) {
+	isSign := func(m record.Measure) bool { return m.Fields[0] != "weight" && m.In(r) != "" }
+	if r.CareTime() < o.Observed || !slices.ContainsFunc(record.Measures, isSign) {
+		return
+	}
+	o.Observed, o.Every = r.CareTime(), 0
+	if minutes, given := r.Number("repeat_min"); given && minutes >= 1 && minutes <= 7*24*60 {
+		o.Every = time.Duration(minutes) * time.Minute
+	}
+}
+
+// kindOf gives the kind of task that a record opens or closes.
+func kindOf(r *record.Record) string {
+	if kind := event.PlainName(r.Field("task")); dueAfter[kind] != 0 {
+		return kind
+	}
+	return Other
+}
+
+func newTask(r *record.Record, kind, text string, since int64, dueField string) Task {
+	due, given := r.Moment(dueField)
+	if !given {
+		due = since + dueAfter[kind].Milliseconds()
+	}
+	return Task{Kind: kind, Due: due, Since: since, Text: text, Record: r.ID, ByDefault: !given}
+}
+
+// afterOperation gives what a surgery note leaves to be done. Packs come out at the return to theatre, if that has a time.
+func afterOperation(r *record.Record) (left []Task) {
+	ended, _ := r.Moment("end")
+	since := min(cmp.Or(ended, r.Began()), r.CareTime())
+	if n, isNumber := r.Number("packs_left"); n > 0 || !isNumber && r.Field("packs_left") != "" {
+		left = append(left, newTask(r, Packs, r.Field("packs_left"), since, "return_at"))
+	}
+	if r.Field("planned_return", "return_at") != "" {
+		left = append(left, newTask(r, Theatre, r.Field("planned_return"), since, "return_at"))
+	}
+	return left
+}
+
+// NextObservations gives the next set of vital signs, for a patient in care. There is none for the triage category of
+// the dead, unless somebody has asked for one.
+func (o Open) NextObservations(category string, arrived int64) []Task {
+	if category == "black" && o.Every == 0 {
+		return nil
+	}
+	every := cmp.Or(o.Every, observeEvery[category], observeOthersEvery)
+	return []Task{{Kind: Observations, Due: cmp.Or(o.Observed, arrived) + every.Milliseconds(), Since: o.Observed, ByDefault: o.Every == 0}}
+}
+
+// Doses gives the next dose of each order.
+func Doses(b drugs.Brief) (doses []Task) {
+	for i, due := range slices.Concat(b.Due, b.DueUnknown) {
+		doses = append(doses, Task{Kind: Dose, Due: due.At, Text: due.Drug, Allergy: due.Allergy, Unsure: i >= len(b.Due)})
+	}
+	return doses
+}
+
+// SoonestFirst orders tasks by when they are due.
+func SoonestFirst(a, b Task) int {
+	return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Text, b.Text))
+}
+
+// Describe puts a record that opens or closes a task in one line.
+func Describe(r *record.Record) phrase.Phrase {
+	if r.Field("done") != "" {
+		return phrase.Join(phrase.Colon, phrase.Label("task.done", kindOf(r)), r.Field("text"))
+	}
+	due, given := r.Moment("due")
+	details := phrase.Join(phrase.Comma, r.Field("text"), phrase.When(given, phrase.Label("task.due", r.Zoned(due))))
+	return phrase.Join(phrase.Colon, phrase.Label("task.open", kindOf(r)), details)
+}
