@@ -40,7 +40,7 @@ export default defineConfig(
   {
     files: ["app/**/*.js"],
     // What the workers and the link to a hub throw is never shown to staff.
-    ignores: ["app/worker/*", "app/hub-link.js", "app/screens/paper.js", "app/screens/handover.js"],
+    ignores: ["app/worker/*", "app/hub-link.js"],
     rules: { "no-restricted-syntax": ["error", ...bareText] },
   },
 );

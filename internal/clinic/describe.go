@@ -28,7 +28,7 @@ var wordings = map[string]record.Describer{
 	record.KindAllergy:     drugs.DescribeAllergy,
 	record.KindTransfusion: blood.Describe,
 	record.KindTriage: func(r *record.Record) phrase.Phrase {
-		return phrase.Join(" ", phrase.Say("record.triage"), phrase.Term(stays.Category(r)), phrase.Bracketed(r.Field("scheme")))
+		return phrase.Join(" ", phrase.Say("record.triage"), phrase.Term("category", stays.Category(r)), phrase.Bracketed(r.Field("scheme")))
 	},
 	record.KindNote: func(r *record.Record) phrase.Phrase {
 		return cmp.Or(phrase.Plain(r.Field("text")), phrase.Say("record.note"))
@@ -84,7 +84,7 @@ func describeSurgery(r *record.Record) phrase.Phrase {
 		title = phrase.Say("surgery.addendum")
 	}
 	return phrase.Join(phrase.Colon, title, phrase.Join(phrase.Semicolon,
-		phrase.Join(" ", ProcedureOf(r), phrase.Bracketed(phrase.Term(r.Field("side"))), phrase.Bracketed(r.Unfinished())),
+		phrase.Join(" ", ProcedureOf(r), phrase.Bracketed(phrase.Term("side", r.Field("side"))), phrase.Bracketed(r.Unfinished())),
 		phrase.Label("record.indication", r.Field("indication")),
 		r.Period(),
 		phrase.Label("surgery.findings", r.Field("findings")),

@@ -31,7 +31,7 @@ func describeOther(r *record.Record) phrase.Phrase {
 	case r.Field("picture") == "": // a photo's other fields only say where its picture is
 		gist = words.Joined(", ", words.Joined(" ", gist, fhirValue(gjson.ParseBytes(r.Body))), otherFields(r, gist))
 	}
-	return phrase.Join(phrase.Colon, phrase.Capital(phrase.Term(words.Spaced(r.Kind))), gist)
+	return phrase.Join(phrase.Colon, phrase.Capital(phrase.Term("kind", words.Spaced(r.Kind))), gist)
 }
 
 const mostFieldsSaid = 16

@@ -1,5 +1,6 @@
 // The page's side of the Go engine, which runs in a worker.
 import { linkToHub } from "./hub-link.js";
+import { worded, wordedError } from "./phrases.js";
 import { settings } from "./settings.js";
 /** @import { Calls } from "./types.js" */
 
@@ -46,6 +47,6 @@ export function call(method, ...argument) {
 function takeAnswer({ data: { id, result, error } }) {
   const caller = waiting.get(id);
   waiting.delete(id);
-  if (error) caller?.reject(new Error(error));
-  else caller?.resolve(JSON.parse(result));
+  if (error) caller?.reject(new Error(wordedError(error)));
+  else caller?.resolve(worded(JSON.parse(result)));
 }

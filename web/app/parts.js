@@ -28,7 +28,7 @@ export const empty = (text) => h("p", { class: "empty" }, text);
  */
 export const section = (title, rows) => rows.length > 0 && h("section", {}, h("h2", {}, title), rows);
 
-/** @param {Summary} patient */
+/** @param {Pick<Summary, "triage">} patient */
 export function triageTag({ triage }) {
   const label = triage.category
     ? term("category", triage.category) + (triage.disputed ? "?" : "")
@@ -38,7 +38,7 @@ export function triageTag({ triage }) {
 
 /**
  * A patient's bed on a ward's board, and where they are if that is elsewhere.
- * @param {Summary} patient
+ * @param {Pick<Summary, "place" | "home" | "claimed" | "claimed_beds">} patient
  * @param {string} boardsWard Empty on a board of all wards, where a bed alone could be in any.
  */
 export function bedOf({ place, home, claimed, claimed_beds = [] }, boardsWard) {

@@ -1,6 +1,6 @@
 // Puts what the engine says into the reader's language. Go's internal/model/phrase is the other side.
 import { isolate } from "../common/bidi.js";
-import { has, t } from "../common/messages.js";
+import { t, term } from "../common/messages.js";
 
 /** @typedef {{ code: string, values: Record<string, Phrase | number> }} Message */
 /** @typedef {string | { phrase: (string | Message)[] }} Phrase A string is text that is the same in every language. */
@@ -19,11 +19,8 @@ function inWords(phrase = "") {
 
 /** @param {Message} message */
 function word({ code, values }) {
-  if (code === "engine.capital") return inWords(values.value).replace(/^\p{Ll}/u, (letter) => letter.toUpperCase());
-  if (code === "engine.term") {
-    const written = inWords(values.value);
-    return has(`${code}.${written}`) ? t(`${code}.${written}`) : isolate(written);
-  }
+  if (code.endsWith(".capital")) return inWords(values.value).replace(/^\p{Ll}/u, (letter) => letter.toUpperCase());
+  if (code.endsWith(".term")) return isolate(term(inWords(values.field), inWords(values.value)));
   const worded = Object.entries(values).map(([name, v]) => [name, typeof v === "number" ? v : inWords(v)]);
   return t(code, Object.fromEntries(worded));
 }

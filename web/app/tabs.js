@@ -5,6 +5,7 @@ import { start } from "./navigation.js";
 import { part } from "./parts.js";
 import { bloodScreen } from "./screens/blood.js";
 import { boardScreen } from "./screens/board.js";
+import { dueScreen } from "./screens/due.js";
 import { findScreen } from "./screens/find.js";
 import { inboxScreen } from "./screens/inbox.js";
 import { moreScreen } from "./screens/more.js";
@@ -20,6 +21,7 @@ const badge = h("span", { class: "badge" });
 export function showTabs(status, first = "ward") {
   const screens = {
     ward: () => boardScreen(status().ward),
+    due: () => dueScreen(status().ward),
     find: () => findScreen(status().ward),
     blood: bloodScreen,
     inbox: inboxScreen,

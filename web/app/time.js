@@ -100,7 +100,7 @@ function timeOfDay(ms) {
  * A length of time, roughly.
  * @param {number} ms
  */
-function span(ms) {
+export function span(ms) {
   const minutes = Math.round(Math.abs(ms) / 60_000);
   if (minutes < 115) return t("time.minutes", { n: minutes });
   if (minutes < 48 * 60) return t("time.hours", { n: Math.round(minutes / 60) });

@@ -178,12 +178,33 @@ export interface Chart extends Page, Summary {
   orders: Order[];
   signs: { name: string; value: string; at: number; unlikely?: boolean }[];
   surgeries: Line[];
+  /** Soonest first. */
+  tasks: Task[];
+  /** The interval that was given with the last vital signs, in minutes. */
+  repeat_min?: number;
   report_items?: string[];
   /** Newest first. */
   photos: Photo[];
   /** The phones that may have given a dose unseen, while there is a hub and no server. */
   unheard?: { name: string; since: number }[];
 }
+
+/** Something to be done for a patient. */
+export interface Task {
+  kind: "dose" | "observations" | "tourniquet" | "packs" | "theatre" | "other";
+  due: number;
+  since?: number;
+  text?: string;
+  /** The record that opened it, which another must name to close it. */
+  record?: string;
+  by_default?: boolean;
+  unsure?: boolean;
+  allergy?: string;
+}
+
+export type DueRow = Task & {
+  patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "place" | "home" | "claimed" | "claimed_beds">;
+};
 
 export type Photo = { picture: string; text: string; at: number };
 export type Dated = { at: number; text: string; by: string };
@@ -290,6 +311,7 @@ export interface Calls {
   work(how: { visible: boolean; focus?: Entity }): Status;
   reportItems(): ReportItem[];
   board(): Row[];
+  due(which: { kind: string; rows: number }): { rows: DueRow[]; more: number; counts: Record<string, number> };
   find(text: string): Found;
   checkWard(ward: string): { staffed: boolean; wards: string[] };
   chart(which: { key: string; lines: number }): Chart;

@@ -5,12 +5,6 @@ import { when } from "./time.js";
 
 export { when };
 
-/**
- * @param {number} n
- * @param {string} noun
- */
-export const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
-
 /** @param {string} text */
 export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1).replaceAll("_", " ");
 
@@ -32,7 +26,7 @@ export const either = (texts) => joined(` ${t("list.or")} `, [...new Set(texts)]
  */
 export const distinct = (texts) => [...new Map(texts.map((text) => [text.toLowerCase(), text])).values()];
 
-/** @param {Summary} patient */
+/** @param {Pick<Summary, "name" | "alias">} patient */
 export const nameOf = (patient) =>
   patient.name || (patient.alias ? t("patient.alias", { alias: patient.alias }) : t("patient.no_name"));
 

@@ -1,6 +1,7 @@
 package blood
 
 import (
+	"slices"
 	"strings"
 
 	"lifeboat/internal/clinic/record"
@@ -37,10 +38,13 @@ func describeTransfusion(r *record.Record) phrase.Phrase {
 }
 
 // productInWords names a product, or each that a unit may be.
-func productInWords(products string) phrase.Phrase {
+func productInWords(either string) phrase.Phrase {
 	var each []phrase.Phrase
-	for product := range strings.SplitSeq(products, eitherProduct) {
-		each = append(each, phrase.Term(words.Spaced(product)))
+	for product := range strings.SplitSeq(either, eitherProduct) {
+		if !slices.Contains(products, product) {
+			product = words.Spaced(product)
+		}
+		each = append(each, phrase.Term("product", product))
 	}
 	return phrase.List(phrase.Or, each)
 }

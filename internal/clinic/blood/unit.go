@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -220,7 +219,7 @@ func custodyAfter(r *record.Record) (fate, holder string) {
 
 func whose(r *record.Record) phrase.Phrase {
 	fate, holder := custodyAfter(r)
-	return phrase.Join(" ", phrase.Term(words.Spaced(fate)), phrase.Bracketed(holder))
+	return phrase.Join(" ", phrase.Term("fate", fate), phrase.Bracketed(holder))
 }
 
 // whoseBand is the same for records that differ only in how they spell a holder, or in which of a patient's wristbands they name.

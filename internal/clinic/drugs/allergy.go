@@ -103,7 +103,7 @@ func DescribeAllergy(r *record.Record) phrase.Phrase {
 		return phrase.Say("allergy.none")
 	}
 	clinical, verification := AllergyStatus(r)
-	remarks := phrase.Join(phrase.Comma, a.Reaction, phrase.Term(a.Severity), strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
+	remarks := phrase.Join(phrase.Comma, a.Reaction, phrase.Term("severity", a.Severity), strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
 	return phrase.Join(" ", title, a.Substance, phrase.Bracketed(remarks))
 }
 

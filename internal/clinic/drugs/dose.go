@@ -58,7 +58,7 @@ func DoseInWords(r *record.Record) phrase.Phrase {
 	if rate == dose {
 		rate = ""
 	}
-	return phrase.Join(" ", DrugOf(r), dose, phrase.Term(RouteOf(r)), phrase.Label("order.rate", rate))
+	return phrase.Join(" ", DrugOf(r), dose, phrase.Term("route", RouteOf(r)), phrase.Label("order.rate", rate))
 }
 
 // DescribeDose puts a dose's record in one line.

@@ -113,7 +113,7 @@ func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phras
 		notes = append(notes, phrase.Say("limit.checked", "limit", l.source))
 	}
 	if len(notes) == 0 {
-		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term(route))))
+		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term("route", route))))
 	}
 	for _, a := range allergies {
 		if substance := t.name(a.Substance); !substance.listed && len(substance.classes) == 0 {

@@ -202,7 +202,7 @@ func saysAsNeeded(text string) bool {
 
 // inWords gives words such as "morphine 5 mg IV as needed for pain, at least 4 h apart, at most 30 mg in 24 h".
 func (p *Prescription) inWords() phrase.Phrase {
-	dosing := phrase.Join(" ", p.Drug, p.Dose, phrase.Term(p.Route), phrase.When(p.Rate != p.Dose, phrase.Label("order.rate", p.Rate)),
+	dosing := phrase.Join(" ", p.Drug, p.Dose, phrase.Term("route", p.Route), phrase.When(p.Rate != p.Dose, phrase.Label("order.rate", p.Rate)),
 		phrase.Label("order.every", hoursInWords(p.EveryH)), phrase.When(p.Shape == AsNeeded, phrase.Say("order.asNeeded")), phrase.Label("record.indication", p.Indication))
 	return phrase.Join(phrase.Comma, dosing, phrase.Label("order.apart", hoursInWords(p.MinEveryH)), phrase.Label("order.maxDaily", p.MaxDaily))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -66,9 +65,9 @@ func Particulars(r *record.Record) phrase.Phrase {
 	id := identityIn(r)
 	var removed []phrase.Phrase
 	for _, field := range r.Cleared() {
-		removed = append(removed, phrase.Term(words.Spaced(field)))
+		removed = append(removed, phrase.Term("detail", field))
 	}
-	return phrase.Join(phrase.Comma, cmp.Or(id.Name, id.Alias), phrase.Term(id.Sex), phrase.Label("register.age", id.Age), phrase.Label("register.born", id.Born),
+	return phrase.Join(phrase.Comma, cmp.Or(id.Name, id.Alias), phrase.Term("sex", id.Sex), phrase.Label("register.age", id.Age), phrase.Label("register.born", id.Born),
 		phrase.Label("register.group", id.BloodGroup), phrase.Label("register.ward", r.Field("ward")), id.Complaint, fhirDeath(r),
 		phrase.Label("register.allergies", r.Field("allergies", "allergy")), phrase.Label("register.removed", phrase.List(phrase.Comma, removed)))
 }

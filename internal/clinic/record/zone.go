@@ -29,7 +29,7 @@ func MomentsOf(face time.Time, zone *time.Location) (moments []int64) {
 // Clock gives a time at the site, such as "02:56 on 1 Mar". A sentence may be read days later, so it always has its day.
 func (s Site) Clock(ms int64) phrase.Phrase {
 	t := InZone(ms, s.Zone)
-	return phrase.Say("time.clock", "time", t.Format("15:04"), "day", t.Day(), "month", phrase.Term(t.Format("Jan")))
+	return phrase.Say("time.clock", "time", t.Format("15:04"), "day", t.Day(), "month", phrase.Term("month", t.Format("Jan")))
 }
 
 // Date gives a date and a time at the site.
@@ -55,5 +55,5 @@ func (r *Record) Period() phrase.Phrase {
 func (r *Record) Zoned(ms int64) phrase.Phrase { return dated(InZone(ms, r.Zone), "15:04 MST") }
 
 func dated(t time.Time, timeLayout string) phrase.Phrase {
-	return phrase.Say("time.date", "day", t.Day(), "month", phrase.Term(t.Format("Jan")), "year", t.Format("2006"), "time", t.Format(timeLayout))
+	return phrase.Say("time.date", "day", t.Day(), "month", phrase.Term("month", t.Format("Jan")), "year", t.Format("2006"), "time", t.Format(timeLayout))
 }

@@ -65,17 +65,9 @@ func PlaceInWords(r *record.Record) phrase.Phrase {
 	ward := r.Field("ward")
 	switch r.Kind {
 	case record.KindDischarge:
-		return phrase.Join(" ", phrase.Say("place.discharged"), phrase.Bracketed(outcomeInWords(r.Field("outcome"))))
+		return phrase.Join(" ", phrase.Say("place.discharged"), phrase.Bracketed(phrase.Term("outcome", r.Field("outcome"))))
 	case record.KindRegister:
 		return phrase.Join(" ", phrase.Say("place.registered"), phrase.Label("place.inWard", ward))
 	}
 	return phrase.Join(" ", phrase.Say("place.moved"), phrase.Label("place.toWard", ward), phrase.Label("place.bed", r.Field("bed")))
-}
-
-// outcomeInWords tells a patient who left from the left side, which other languages have different words for.
-func outcomeInWords(outcome string) phrase.Phrase {
-	if outcome == "left" {
-		return phrase.Say("place.leftUnasked")
-	}
-	return phrase.Term(outcome)
 }

@@ -57,7 +57,7 @@ func (c *Chart) Triage(in *record.Inbox) Triage {
 	}
 	shown.Disputed = current.Differ(Category)
 	if shown.Disputed {
-		in.Raise(record.AlertTriage, phrase.Say("alert.triage"), current, func(r *record.Record) phrase.Phrase { return phrase.Term(Category(r)) })
+		in.Raise(record.AlertTriage, phrase.Say("alert.triage"), current, func(r *record.Record) phrase.Phrase { return phrase.Term("category", Category(r)) })
 	}
 	return shown
 }

@@ -85,8 +85,11 @@ func Label(code string, value any) Phrase {
 	return Say(code, "value", value)
 }
 
-// Term marks a word that forms store in English, such as a triage colour. A word that no catalogue has is shown as it was written.
-func Term(word string) Phrase { return Label(TermCode, word) }
+// Term marks the value of a field that forms store as a code, such as a triage's category. A catalogue has it under
+// term.FIELD.CODE. A value that no catalogue has is shown as it was written.
+func Term(fieldName, code string) Phrase {
+	return When(code != "", Say(TermCode, "field", fieldName, "value", code))
+}
 
 // Capital begins a phrase with a capital letter.
 func Capital(p Phrase) Phrase { return Label(CapitalCode, p) }

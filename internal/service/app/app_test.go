@@ -200,7 +200,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 		{blank, "board", `null`, "not joined"},
 		{blank, "work", `{}`, "not joined"},
 	} {
-		if _, err := c.app.Call(c.method, []byte(c.argument)); err == nil || !strings.Contains(err.Error(), c.want) {
+		if _, err := c.app.Call(c.method, []byte(c.argument)); err == nil || !strings.Contains(english.Error(err).Error(), c.want) {
 			t.Errorf("%s %s: got %v, want %q", c.method, c.argument, err, c.want)
 		}
 	}
@@ -212,7 +212,7 @@ func TestAFormHearsOfOthersDosesOnce(t *testing.T) {
 	others := clinictest.New()
 	others.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
 	others.Write(1, "P", "vitals", `{}`)
-	for _, want := range []string{"Given: morphine ()", ""} {
+	for _, want := range []string{"Given: morphine", ""} {
 		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P"), Recent: 1}, Entries: others.Entries}}})
 		if got := strings.Join(english.Each(ask[Status](a, "work", focus).News), "; "); got != want {
 			t.Errorf("got %q, want %q", got, want)

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/english"
 )
 
@@ -29,7 +30,7 @@ func (a offline) doseWarnings(key, drug string) string {
 func (a offline) allDoseWarnings(key, drug string) string {
 	a.t.Helper()
 	write := fmt.Sprintf(`{"type":"patient","key":%q,"kind":"drug_dose","body":{"drug":%q}}`, key, drug)
-	return strings.Join(ask[[]string](a, "warnings", fmt.Sprintf(`{"write":%s,"now":%d}`, write, now())), " ")
+	return strings.Join(english.Each(ask[[]phrase.Phrase](a, "warnings", fmt.Sprintf(`{"write":%s,"now":%d}`, write, now()))), " ")
 }
 
 func (a offline) unitWarnings(use string) string {

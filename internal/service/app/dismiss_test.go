@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 func TestADismissedWriteDoesNotKeepAPhoneFromRetiring(t *testing.T) {
@@ -68,7 +69,7 @@ func TestAPhoneOfOneSiteHasNotJoinedAnother(t *testing.T) {
 		a := newTestSite(t, 64).enrol("amal", "A")
 		var slip wire.Invitation
 		newTestSite(t, 64).do(func(srv *server.Server) { slip = must(srv.Invite("amal", "A", true)) })
-		if err := a.Join(slip.Link()); err == nil || !strings.Contains(err.Error(), "another site") {
+		if err := a.Join(slip.Link()); err == nil || !strings.Contains(english.Error(err).Error(), "another site") {
 			t.Fatalf("joining gave %v", err)
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/english"
 )
 
@@ -57,7 +58,7 @@ func (w *darkWard) reopen(a *offline) {
 
 func (a offline) warningsOf(dose string) string {
 	draft := fmt.Sprintf(`{"write":{"type":"patient","key":"P-1","kind":"drug_dose",%s},"now":%d}`, dose, now())
-	return strings.Join(ask[[]string](a, "warnings", draft), " | ")
+	return strings.Join(english.Each(ask[[]phrase.Phrase](a, "warnings", draft)), " | ")
 }
 
 // wantDue checks how the morphine stands on a phone, and whom it names as unheard.

@@ -48,8 +48,12 @@ func ofMessage(m phrase.Message) string {
 	switch m.Code {
 	case "":
 		return ""
-	case phrase.TermCode: // forms store these in English
-		return Of(m.Value("value"))
+	case phrase.TermCode:
+		key := string("term." + m.Value("field") + "." + m.Value("value"))
+		if text := languages.Builtin(languages.English).Format(key, nil); text != key {
+			return text
+		}
+		return string(m.Value("value"))
 	case phrase.CapitalCode:
 		return words.Capital(Of(m.Value("value")))
 	}

@@ -80,7 +80,7 @@ func TestTheCatalogueHasExactlyTheMessagesThatTheEngineMakes(t *testing.T) {
 		}
 	})
 	for key := range catalogue {
-		if code, ours := strings.CutPrefix(key, phrase.Area); ours && !used[code] && !strings.HasPrefix(code, "term.") {
+		if code, ours := strings.CutPrefix(key, phrase.Area); ours && !used[code] {
 			t.Errorf("the engine never says %q", key)
 		}
 	}

@@ -38,8 +38,8 @@ export function triageForm(chart) {
 export function vitalsForm(chart) {
   /** @param {Body} body */
   const prepare = (body) => {
-    if (Object.keys(body).every((name) => name === "at" || name === "by")) throw new Error(t("form.empty"));
-    return { body };
+    if (Object.keys(body).every((name) => ["at", "by", "repeat_min"].includes(name))) throw new Error(t("form.empty"));
+    return { body: { ...body, repeat_min: Number(body.repeat_min) || undefined } };
   };
   const fields = [
     pair(number("pulse", t("care.pulse")), number("resp", t("care.resp"))),
@@ -47,6 +47,14 @@ export function vitalsForm(chart) {
     pair(number("spo2", t("care.spo2")), number("temp", t("care.temp"))),
     pair(number("gcs", t("care.gcs")), number("pain", t("care.pain"))),
     number("weight", t("care.weight")),
+    choice("repeat_min", t("task.repeat"), ["15", "30", "60", "120", "240", "720"], {
+      chosen: chart.repeat_min?.toString(),
+      optional: true,
+      say: (minutes) =>
+        Number(minutes) < 60
+          ? t("engine.time.minutes", { value: minutes })
+          : t("engine.time.hours", { value: Number(minutes) / 60 }),
+    }),
   ];
   return chartForm(chart, { title: t("chart.vitals"), kind: "vitals", fields, prepare });
 }
@@ -81,6 +89,7 @@ export function surgeryForm(chart) {
     prose("findings", t("care.findings")),
     pair(number("blood_loss_ml", t("care.blood_loss")), number("packs_left", t("care.packs"))),
     text("planned_return", t("care.planned_return")),
+    moment("return_at", t("task.return_at")),
     reportTicks("surgery"),
   ];
   return chartForm(chart, { title: t("care.surgery_title"), kind: "surgery", fields });

@@ -108,7 +108,7 @@ const details = /** @type {const} */ (["name", "sex", "age", "complaint", "blood
 /** @param {Chart} chart */
 export function detailsForm(chart) {
   // Details differ in no known order, and recording the right ones settles that, though they are those that are shown.
-  const inDoubt = chart.alerts.some((alert) => alert.kind === "order" && alert.remedy?.includes(t("chart.details")));
+  const inDoubt = chart.alerts.some((alert) => alert.kind === "order" && alert.remedy === t("engine.remedy.details"));
   const fields = [
     text("name", t("register.name"), { value: chart.name, autocapitalize: "words" }),
     inDoubt && chart.alias ? text("alias", t("register.alias"), { ...required, value: chart.alias }) : [],

@@ -8,6 +8,7 @@ import { doseForm, orderForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
 import { photoForm } from "../forms/photo.js";
+import { taskForm, tourniquetForm } from "../forms/task.js";
 import { open, refresh } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
 import { vitalsText } from "../words.js";
@@ -17,6 +18,7 @@ import { identityDoubts, unknownWristband } from "./identity.js";
 import { paperScreen } from "./paper.js";
 import { photoSection } from "./photos.js";
 import { stayLines } from "./stays.js";
+import { taskSection } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart } from "../types.js" */
 
@@ -29,6 +31,8 @@ const actions = () => ({
   allergy: allergyForm,
   transfuse: transfusionForm,
   surgery: surgeryForm,
+  tourniquet: tourniquetForm,
+  task: taskForm,
   note: noteForm,
   photo: photoForm,
   move: moveForm,
@@ -64,6 +68,7 @@ export function chartScreen(key) {
       keys.length > 1 && h("p", {}, t("chart.wristbands", { wristbands: keys })),
       complaint && h("p", {}, complaint),
       chart.signs.length > 0 && h("p", {}, vitalsText(chart)),
+      taskSection(chart),
       drugSection(chart),
       h("div", { class: "grid three" }, buttons),
       await photoSection(chart),

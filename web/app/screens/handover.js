@@ -1,12 +1,14 @@
 // The sheet that one shift hands to the next. On paper it is a table, one patient to a row.
 import { h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { listStanding } from "../lacks.js";
 import { printAfresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
-import { alertText, count, dotted, nameOf, standingAlerts, vitalsText, wardName } from "../words.js";
+import { alertText, dotted, nameOf, standingAlerts, vitalsText, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
+import { taskLines } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
 
@@ -27,8 +29,9 @@ function row(chart, ward) {
       "th",
       { scope: "row" },
       h("div", { class: "split" }, h("span", {}, nameOf(chart)), triageTag(chart)),
-      h("small", {}, dotted(bedOf(chart, ward), key, sex, age && `age ${age}`, blood_group)),
-      chart.allergies.length > 0 && h("p", { class: "danger" }, `Allergic to ${substances(chart)}`),
+      h("small", {}, dotted(bedOf(chart, ward), key, term("sex", sex), age && t("patient.age", { age }), blood_group)),
+      chart.allergies.length > 0 &&
+        h("p", { class: "danger" }, t("patient.allergic", { substances: substances(chart) })),
     ),
     h(
       "td",
@@ -45,6 +48,7 @@ function row(chart, ward) {
     h(
       "td",
       {},
+      chart.tasks.filter((task) => task.record).map((task) => h("p", {}, taskLines(task))),
       alerts.map((alert) => line(alertText(alert))),
       !chart.complete && h("small", { class: "caution" }, chart.lacks),
     ),
@@ -60,16 +64,22 @@ export function handoverScreen({ ward, name }) {
     const { notice, nothing } = await listStanding();
     const charts = await call("handover");
     const made = inFull(siteNow());
-    const columns = ["Patient", "Condition", "Drugs", "To check"].map((title) => h("th", { scope: "col" }, title));
+    const columns = ["patient", "condition", "drugs", "to_check"].map((name) =>
+      h("th", { scope: "col" }, t(`paper.column_${name}`)),
+    );
     const rows = charts.map((chart) => row(chart, ward));
     return [
-      button("Print", printAfresh, "primary wide"),
-      h("h2", {}, dotted(wardName(ward) || "All wards", count(charts.length, "patient"), made, name)),
+      button(t("paper.print"), printAfresh, "primary wide"),
+      h(
+        "h2",
+        {},
+        dotted(wardName(ward) || t("board.all_wards"), t("board.patients", { n: charts.length }), made, name),
+      ),
       notice,
       charts.length === 0
-        ? nothing("Nobody is on this board.")
+        ? nothing(t("board.nobody"))
         : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, rows)),
     ];
   };
-  return { title: "Handover", live: true, restMs: 10_000, draw };
+  return { title: t("paper.handover"), live: true, restMs: 10_000, draw };
 }

@@ -1,20 +1,17 @@
 // The summary that leaves with a patient who is discharged or referred. It is made on the phone, with or without a server.
+// Paper is read days later and far away, so no time on it is relative to today. Its heading names the zone.
 import { h } from "../../common/dom.js";
+import { say, t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { printAfresh } from "../navigation.js";
 import { button, section } from "../parts.js";
-import { inFull, siteNow } from "../time.js";
-import { alertText, capital, count, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
+import { dated, inFull, siteNow } from "../time.js";
+import { alertText, capital, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
+import { taskLines } from "./tasks.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
 /** @import { Course, Dated, Order, Paper } from "../types.js" */
-
-/**
- * Paper is read days later and far away, so no time on it is relative to today. Its heading names the zone.
- * @param {number} ms
- */
-const dated = (ms) => inFull(ms).replace(/ \([^()]*\)$/, "");
 
 /** @param {...Child} children */
 const line = (...children) => h("p", {}, ...children);
@@ -26,7 +23,14 @@ const entry = ({ at, text, by }) => line(text, h("small", {}, dotted(dated(at), 
 const courseEntry = ({ doses, first, last }) =>
   line(
     last.text,
-    h("small", {}, dotted(`Last ${dated(last.at)}`, doses > 1 && `${doses} doses here, from ${dated(first)}`)),
+    h(
+      "small",
+      {},
+      dotted(
+        t("paper.last_dose", { time: dated(last.at) }),
+        doses > 1 && t("paper.doses", { n: doses, time: dated(first) }),
+      ),
+    ),
   );
 
 /** @param {Order} order */
@@ -34,8 +38,8 @@ const orderEntry = (order) => line(orderLines(order, dated));
 
 /** @param {Paper} paper */
 function titleOf({ discharged, to_sort }) {
-  if (discharged === "died" || (discharged && to_sort)) return "Summary of care";
-  return discharged && discharged !== "transferred" ? "Discharge summary" : "Referral summary";
+  if (discharged === "died" || (discharged && to_sort)) return t("paper.of_care");
+  return discharged && discharged !== "transferred" ? t("paper.of_discharge") : t("paper.of_referral");
 }
 
 /**
@@ -43,8 +47,7 @@ function titleOf({ discharged, to_sort }) {
  * @param {Paper} paper
  */
 function standing(paper) {
-  const unsaved =
-    paper.unsaved > 0 && `${count(paper.unsaved, "record")} on this paper may be only on the phone that made it.`;
+  const unsaved = paper.unsaved > 0 && t("paper.unsaved", { n: paper.unsaved });
   const conflicts = standingAlerts(paper.alerts).filter((alert) => alert.kind !== "late");
   return [
     h("p", { class: paper.complete && !unsaved ? "lacks" : "lacks caution" }, paper.lacks, unsaved && ` ${unsaved}`),
@@ -55,30 +58,45 @@ function standing(paper) {
 /** @param {Paper} paper */
 function identity(paper) {
   const { keys, key, sex, age, born, blood_group, group_withheld, allergies, triage } = paper;
-  const group = group_withheld ? "blood group in doubt" : blood_group && `blood group ${blood_group}`;
+  const group = group_withheld ? t("paper.group_in_doubt") : blood_group && t("paper.group", { group: blood_group });
   const listed = allergies.map(({ substance, reaction, severity }) => {
-    const effect = [reaction, severity].filter(Boolean).join(", ");
-    return effect ? `${substance} (${effect})` : substance;
+    const effect = say([reaction, term("severity", severity)]);
+    return effect ? t("paper.allergy", { substance, effect }) : substance;
   });
   return h(
     "div",
     { class: "heading" },
     h("strong", { class: "name" }, nameOf(paper)),
     line(
-      dotted(`Wristband ${keys.join(", ") || key}`, sex && capital(sex), age && `age ${age}`, born && `born ${born}`),
+      dotted(
+        t("paper.wristband", { keys: say(keys) || key }),
+        capital(term("sex", sex)),
+        age && t("patient.age", { age }),
+        born && t("patient.born", { date: born }),
+      ),
     ),
-    line(dotted(triage.category && `Triage ${triage.category}${triage.disputed ? " (disputed)" : ""}`, group)),
+    line(
+      dotted(
+        triage.category &&
+          t(triage.disputed ? "paper.triage_disputed" : "paper.triage", {
+            category: term("category", triage.category),
+          }),
+        group,
+      ),
+    ),
     listed.length > 0
-      ? h("p", { class: "allergies" }, `Allergic to ${distinct(listed).join(", ")}`)
-      : line(paper.no_known_allergies ? "No known drug allergies." : "No allergy is recorded. Ask the patient."),
+      ? h("p", { class: "allergies" }, t("patient.allergic", { substances: distinct(listed) }))
+      : line(paper.no_known_allergies ? t("paper.no_allergies") : t("paper.ask_allergies")),
   );
 }
 
 /** @param {Paper} paper */
 function stay({ arrived, complaint, discharge, discharged, place }) {
-  const present = discharged ? `Discharged: ${discharged}` : dotted("Not yet discharged", wardName(place.ward));
+  const present = discharged
+    ? t("patient.discharged", { outcome: term("outcome", discharged) })
+    : dotted(t("paper.not_discharged"), wardName(place.ward));
   return [
-    line(complaint, arrived && h("small", {}, `Arrived ${dated(arrived)}`)),
+    line(complaint, arrived && h("small", {}, t("paper.arrived", { time: dated(arrived) }))),
     discharge ? entry(discharge) : line(present),
   ];
 }
@@ -91,9 +109,20 @@ function signs({ signs }) {
   const times = [...new Set(signs.map((sign) => sign.at))].sort((a, b) => b - a);
   return times.map((at) => {
     const taken = signs.filter((sign) => sign.at === at);
-    const readings = taken.map(({ name, value, unlikely }) => `${name} ${value}${unlikely ? " (check)" : ""}`);
-    return entry({ at, text: readings.join(", "), by: "" });
+    const readings = taken.map(({ name, value, unlikely }) =>
+      t(unlikely ? "chart.unlikely_sign" : "chart.sign", { name, value }),
+    );
+    return entry({ at, text: say(readings), by: "" });
   });
+}
+
+/**
+ * Gives paper.css the texts that it prints at the foot of every page.
+ * @param {Record<string, string>} texts
+ */
+function setFooter(texts) {
+  for (const [name, text] of Object.entries(texts))
+    document.documentElement.style.setProperty(`--${name}`, `"${CSS.escape(text)}"`);
 }
 
 /**
@@ -104,33 +133,40 @@ export function paperScreen(key) {
   const draw = async () => {
     const paper = await call("paper", key);
     const { name } = await call("status");
-    // paper.css prints this at the foot of every page.
-    document.documentElement.style.setProperty("--patient", `"${CSS.escape(dotted(nameOf(paper), paper.key))}"`);
-    const notes = paper.earlier_notes > 0 ? "Latest notes (earlier ones are left out)" : "Notes";
+    setFooter({
+      patient: dotted(nameOf(paper), paper.key),
+      page: `${t("paper.page")} `,
+      of: ` ${t("paper.page_of")} `,
+    });
+    const notes = paper.earlier_notes > 0 ? t("paper.latest_notes") : t("paper.notes");
     return [
-      button("Print", printAfresh, "primary wide"),
+      button(t("paper.print"), printAfresh, "primary wide"),
       h(
         "article",
         { class: "paper" },
         h("h2", {}, titleOf(paper)),
-        h("small", {}, `Made ${inFull(siteNow())}, on ${name}. All times are in that zone.`),
+        h("small", {}, t("paper.made", { time: inFull(siteNow()), phone: name })),
         identity(paper),
         standing(paper),
-        section("Stay", stay(paper)),
-        section("Operations", paper.operations.map(entry)),
-        section("Blood given", paper.blood.map(entry)),
+        section(
+          t("paper.tasks"),
+          paper.tasks.map((task) => line(taskLines(task, dated))),
+        ),
+        section(t("paper.stay"), stay(paper)),
+        section(t("paper.operations"), paper.operations.map(entry)),
+        section(t("paper.blood"), paper.blood.map(entry)),
         section(
           paper.discharged
-            ? `Drug orders that were open when the stay ended${paper.to_sort ? ", or were written since" : ""}`
-            : "Open drug orders",
+            ? t(paper.to_sort ? "paper.orders_at_end_or_since" : "paper.orders_at_end")
+            : t("paper.orders"),
           paper.orders.map(orderEntry),
         ),
-        section("Drugs given: the last dose of each", paper.courses.map(courseEntry)),
-        section("Latest vital signs", signs(paper)),
+        section(t("paper.courses"), paper.courses.map(courseEntry)),
+        section(t("paper.signs"), signs(paper)),
         section(notes, paper.notes.map(entry)),
-        h("p", { class: "signature" }, `Clinician's name and signature, for ${nameOf(paper)}, ${paper.key}`),
+        h("p", { class: "signature" }, t("paper.signature", { patient: [nameOf(paper), paper.key] })),
       ),
     ];
   };
-  return { title: "Summary", live: true, draw };
+  return { title: t("chart.summary"), live: true, draw };
 }

@@ -1,0 +1,40 @@
+// Forms that open a task, and that say it is done.
+import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
+import { choice, moment, required, text } from "./fields.js";
+import { chartForm } from "./form.js";
+/** @import { Chart, Task } from "../types.js" */
+
+/** @param {Chart} chart */
+export const tourniquetForm = (chart) =>
+  chartForm(chart, {
+    title: t("chart.tourniquet"),
+    kind: "task",
+    fields: [text("text", t("task.limb"), required), h("p", {}, t("task.tourniquet_advice"))],
+    prepare: (body) => ({ body: { ...body, task: "tourniquet" } }),
+  });
+
+/** @param {Chart} chart */
+export function taskForm(chart) {
+  /** @param {string} kind */
+  const say = (kind) => t(`task.${kind}`);
+  const fields = [
+    choice("task", t("task.which"), ["packs", "theatre", "other"], { chosen: "other", say }),
+    text("text", t("task.what"), required),
+    moment("due", t("task.when")),
+  ];
+  return chartForm(chart, { title: t("chart.task"), kind: "task", fields });
+}
+
+/**
+ * @param {Chart} chart
+ * @param {Task} task
+ * @param {string} title The task in words.
+ */
+export const doneForm = (chart, task, title) =>
+  chartForm(chart, {
+    title: t("engine.task.done", { value: task.kind }),
+    kind: "task",
+    fields: [h("p", { class: "card" }, title), text("note", t("chart.note"))],
+    prepare: (body) => ({ body: { ...body, task: task.kind, done: task.record, text: task.text } }),
+  });

@@ -1,0 +1,75 @@
+// What needs doing now: one list for the ward, by time.
+import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
+import { call } from "../engine.js";
+import { listStanding } from "../lacks.js";
+import { open, refresh } from "../navigation.js";
+import { bedOf, button, section, triageTag } from "../parts.js";
+import { siteNow } from "../time.js";
+import { dotted, nameOf } from "../words.js";
+import { chartScreen } from "./chart.js";
+import { taskLines } from "./tasks.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { DueRow } from "../types.js" */
+
+const rowsAtATime = 30;
+const kinds = ["tourniquet", "packs", "theatre", "dose", "observations", "other"];
+
+/**
+ * @param {DueRow} task
+ * @param {string} ward
+ */
+function row(task, ward) {
+  const { patient } = task;
+  return h(
+    "button",
+    { class: "row task", onclick: () => open(chartScreen(patient.key)) },
+    triageTag(patient),
+    h("span", {}, taskLines(task), h("small", {}, dotted(nameOf(patient), bedOf(patient, ward), patient.key))),
+  );
+}
+
+/**
+ * The heading that a task goes under. The engine gives them in this order.
+ * @param {DueRow} task
+ */
+function groupOf({ kind, due }) {
+  if (kind === "tourniquet") return "tourniquets";
+  return due <= siteNow() ? "now" : "soon";
+}
+
+/**
+ * @param {string} ward
+ * @returns {Screen}
+ */
+export function dueScreen(ward) {
+  let query = { kind: "", rows: rowsAtATime };
+  /** @param {typeof query} next */
+  const ask = (next) => () => {
+    query = next;
+    return refresh(true);
+  };
+  const draw = async () => {
+    const { notice, nothing } = await listStanding();
+    const { rows, more, counts } = await call("due", query);
+    /** @param {string} kind A second press shows every kind again. */
+    const filter = (kind) => {
+      const chosen = kind === query.kind;
+      const onclick = ask({ kind: chosen ? "" : kind, rows: rowsAtATime });
+      const n = counts[kind] ?? 0;
+      return (
+        (n > 0 || chosen) && h("button", { "aria-pressed": String(chosen), onclick }, t(`task.all_${kind}`, { n }))
+      );
+    };
+    /** @param {string} group */
+    const rowsOf = (group) => rows.filter((task) => groupOf(task) === group).map((task) => row(task, ward));
+    return [
+      notice,
+      h("div", { class: "filters" }, kinds.map(filter)),
+      ...["tourniquets", "now", "soon"].map((group) => section(t(`task.heading_${group}`), rowsOf(group))),
+      rows.length === 0 && nothing(t("task.nothing")),
+      more > 0 && button(t("board.show_more", { n: more }), ask({ ...query, rows: query.rows + rowsAtATime }), "wide"),
+    ];
+  };
+  return { title: t("task.list_title"), live: true, draw };
+}
