@@ -10,6 +10,7 @@ import (
 	"github.com/pion/ice/v4"
 	"github.com/pion/interceptor"
 	"github.com/pion/logging"
+	"github.com/pion/transport/v5/stdnet"
 	"github.com/pion/webrtc/v4"
 
 	"lifeboat/internal/host/rtc/direct"
@@ -66,6 +67,7 @@ func newConnection(mux ice.UDPMux, names credentials, own identity) (*webrtc.Pee
 	settings := webrtc.SettingEngine{LoggerFactory: noLogs}
 	settings.SetLite(true)
 	settings.SetICEUDPMux(mux)
+	settings.SetNet(new(stdnet.Net)) // the default lists the machine's interfaces, which Android forbids and the mux does not need
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetICECredentials(names.hub, names.hub)

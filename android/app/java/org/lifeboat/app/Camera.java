@@ -1,0 +1,81 @@
+package org.lifeboat.app;
+
+import android.Manifest;
+import android.content.Intent;
+import android.content.pm.PackageManager;
+import android.net.Uri;
+import android.os.Handler;
+import android.os.Looper;
+import android.provider.MediaStore;
+import android.webkit.PermissionRequest;
+import android.webkit.ValueCallback;
+import android.webkit.WebChromeClient;
+import android.webkit.WebView;
+
+/** Gives the screens the camera: its live view for the scanner, and the phone's camera app for a photo. */
+final class Camera extends WebChromeClient {
+  /** The page reads a photo as soon as it is given one. After this long the unencrypted file is deleted. */
+  private static final long KEEP_PHOTO_MS = 60 * 1000;
+
+  private final Handler main = new Handler(Looper.getMainLooper());
+  private final MainActivity activity;
+  private PermissionRequest scanner; // waits for the permission, or is null
+  private ValueCallback<Uri[]> photo; // waits for the permission and then the photo, or is null
+
+  private final Runnable deletePhoto = new Runnable() {
+    @Override
+    public void run() {
+      PhotoProvider.file(activity).delete();
+    }
+  };
+
+  Camera(MainActivity activity) {
+    this.activity = activity;
+    deletePhoto.run();
+  }
+
+  @Override
+  public void onPermissionRequest(PermissionRequest request) {
+    scanner = request;
+    askPermission();
+  }
+
+  @Override
+  public boolean onShowFileChooser(WebView view, ValueCallback<Uri[]> chosen, FileChooserParams params) {
+    main.removeCallbacks(deletePhoto);
+    deletePhoto.run(); // so that the last patient's photo cannot be taken for this one
+    photo = chosen;
+    askPermission();
+    return true;
+  }
+
+  /** Android answers without asking anyone if the permission has been given before. */
+  private void askPermission() {
+    activity.requestPermissions(new String[] {Manifest.permission.CAMERA}, MainActivity.CAMERA);
+  }
+
+  void onPermissionAnswered() {
+    boolean allowed = activity.checkSelfPermission(Manifest.permission.CAMERA) == PackageManager.PERMISSION_GRANTED;
+    if (scanner != null && allowed) {
+      scanner.grant(new String[] {PermissionRequest.RESOURCE_VIDEO_CAPTURE});
+    } else if (scanner != null) {
+      scanner.deny();
+    }
+    scanner = null;
+    if (photo != null && allowed) {
+      // For this action, Android lets the camera app write to the address in EXTRA_OUTPUT.
+      activity.launch(new Intent(MediaStore.ACTION_IMAGE_CAPTURE).putExtra(MediaStore.EXTRA_OUTPUT, PhotoProvider.URI), MainActivity.CAMERA);
+    } else if (photo != null) {
+      onPhoto(false);
+    }
+  }
+
+  void onPhoto(boolean taken) {
+    activity.revokeUriPermission(PhotoProvider.URI, Intent.FLAG_GRANT_READ_URI_PERMISSION | Intent.FLAG_GRANT_WRITE_URI_PERMISSION);
+    main.postDelayed(deletePhoto, KEEP_PHOTO_MS);
+    if (photo != null) { // null if Android closed the screens while the camera app was open
+      photo.onReceiveValue(taken ? new Uri[] {PhotoProvider.URI} : null);
+      photo = null;
+    }
+  }
+}
