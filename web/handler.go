@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+	"golang.org/x/time/rate"
 
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/app/about"
@@ -45,6 +46,7 @@ type App struct {
 	about      func() ([]byte, error) // the server's signed statement of its site and this release
 	rebuilding func(context.Context) bool
 	installs   *queue
+	androids   *queue // it has turns of its own, since its file is larger, and shares the pace of installs
 	updates    *queue // nobody waits in it: a phone keeps the app that it has, and asks again later
 }
 
@@ -60,13 +62,15 @@ func newApp(folder fs.FS, cfg Config) *App {
 		name := cfg.Server().SiteName
 		return about.Sign(about.Statement{Site: name, Practice: kit.IsPractice(name), Release: r.Release}, cfg.Server())
 	})
+	pace := rate.NewLimiter(installPace, chunk)
 	return &App{
 		release:    r,
 		server:     cfg.Server,
 		about:      signed,
 		rebuilding: cfg.Rebuilding,
-		installs:   newQueue(installsAtOnce, installPace, longestQueue),
-		updates:    newQueue(1, updatePace, 0),
+		installs:   newQueue(installsAtOnce, pace, longestQueue),
+		androids:   newQueue(installsAtOnce, pace, longestQueue),
+		updates:    newQueue(1, rate.NewLimiter(updatePace, chunk), 0),
 	}
 }
 
@@ -84,6 +88,8 @@ func (a *App) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch version := r.URL.Query().Get("v"); {
 	case r.URL.Path == about.Path:
 		a.sendAbout(w, r)
+	case r.URL.Path == "/"+APKName:
+		a.sendAndroid(w, r)
 	case !found:
 		http.NotFound(w, r)
 	case !a.release.built():

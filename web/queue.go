@@ -1,9 +1,10 @@
 package web
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,34 +28,46 @@ const (
 	longestStall = 30 * time.Second
 )
 
-// A queue sends the app's engine, its one large file, to a few phones at a time and at a set pace.
+// A queue sends a large file to a few phones at a time and at a set pace.
 type queue struct {
 	turns    *semaphore.Weighted
 	pace     *rate.Limiter
 	patience time.Duration
 }
 
-func newQueue(atOnce int64, pace rate.Limit, patience time.Duration) *queue {
-	return &queue{turns: semaphore.NewWeighted(atOnce), pace: rate.NewLimiter(pace, chunk), patience: patience}
+func newQueue(atOnce int64, pace *rate.Limiter, patience time.Duration) *queue {
+	return &queue{turns: semaphore.NewWeighted(atOnce), pace: pace, patience: patience}
 }
 
 // send sends Brotli, which every browser that can run the app accepts over HTTPS.
 func (q *queue) send(w http.ResponseWriter, r *http.Request, module file) {
-	waiting, cancel := context.WithTimeout(r.Context(), q.patience)
-	defer cancel()
-	if !q.turns.TryAcquire(1) && q.turns.Acquire(waiting, 1) != nil {
+	if !q.takeTurn(r.Context()) {
 		later(w, "Other phones are getting the app.")
 		return
 	}
 	defer q.turns.Release(1)
 	describe(w, module)
 	w.Header().Set("Content-Encoding", "br")
-	for part := range slices.Chunk(module.data, chunk) {
-		if q.pace.WaitN(r.Context(), len(part)) != nil {
+	q.stream(w, r, bytes.NewReader(module.data))
+}
+
+// takeTurn reports whether a turn came in time. If so, the caller must release it.
+func (q *queue) takeTurn(ctx context.Context) bool {
+	waiting, cancel := context.WithTimeout(ctx, q.patience)
+	defer cancel()
+	return q.turns.TryAcquire(1) || q.turns.Acquire(waiting, 1) == nil
+}
+
+// stream sends a body at the queue's pace. If it stops early, the phone sees that from the Content-Length.
+func (q *queue) stream(w http.ResponseWriter, r *http.Request, body io.Reader) {
+	part := make([]byte, chunk)
+	for {
+		n, _ := io.ReadFull(body, part)
+		if n == 0 || q.pace.WaitN(r.Context(), n) != nil {
 			return
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(longestStall)) // only a test's recorder has none
-		if _, err := w.Write(part); err != nil {
+		if _, err := w.Write(part[:n]); err != nil {
 			return
 		}
 	}

@@ -48,7 +48,7 @@ export const forgetSlips = () => sessionStorage.removeItem(key);
  * @param {Addresses} addresses
  * @param {string} site
  */
-export function drawSlip({ name, ward, join }, { server, authority }, site) {
+export function drawSlip({ name, ward, join }, { server, authority, android }, site) {
   const steps = [
     [
       "Join the clinic's Wi-Fi. If the phone says that it has no internet, choose to ",
@@ -63,6 +63,11 @@ export function drawSlip({ name, ward, join }, { server, authority }, site) {
       h("b", {}, "iPhone: "),
       `in Settings, install the downloaded profile, then switch it on in General, About, Certificate Trust Settings. Open ${server.url} in Safari, tap Share, then Add to Home Screen. Open the app from the home screen, tap Scan the code, and scan code B.`,
     ],
+    android && [
+      h("b", {}, "Or the Android app (a preview), with no certificate: "),
+      "scan code C, go past the warning, and install the file. Open Lifeboat, tap Scan the code, and scan code B. ",
+      h("small", {}, `The file's SHA-256 is ${android.sha256.replace(/.{8}\B/g, "$& ")}.`),
+    ],
     ["If the browser still warns, check the phone's date. Code B works once. Destroy this slip afterwards."],
   ];
   return (
@@ -70,7 +75,18 @@ export function drawSlip({ name, ward, join }, { server, authority }, site) {
     h(
       "article",
       { class: "slip" },
-      h("figure", {}, qr(authority, "small"), h("figcaption", {}, "A: certificate")),
+      h(
+        "div",
+        {},
+        h("figure", {}, qr(authority, "small"), h("figcaption", {}, "A: certificate")),
+        android &&
+          h(
+            "figure",
+            {},
+            qr(android.download, "small"),
+            h("figcaption", {}, "C: ", h("a", { href: android.download.url }, "Android app")),
+          ),
+      ),
       h(
         "div",
         {},
@@ -79,7 +95,7 @@ export function drawSlip({ name, ward, join }, { server, authority }, site) {
         h(
           "ul",
           {},
-          steps.map((step) => h("li", {}, step)),
+          steps.map((step) => step && h("li", {}, step)),
         ),
       ),
       h("figure", {}, qr(join), h("figcaption", {}, "B: ", h("a", { href: join.url }, "join"))),

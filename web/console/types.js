@@ -162,7 +162,7 @@
 
 /** @typedef {{url: string, qr_png: string}} Link */
 
-/** @typedef {{server: Link, authority: Link}} Addresses */
+/** @typedef {{server: Link, authority: Link, android?: {download: Link, sha256: string}}} Addresses */
 
 /**
  * A screen: a part that is drawn again from each new status, between two that stay put.

@@ -294,6 +294,13 @@ paths:
                 properties:
                   server: { $ref: "#/components/schemas/Link" }
                   authority: { $ref: "#/components/schemas/Link" }
+                  android:
+                    description: The Android app, if this server offers it
+                    type: object
+                    required: [download, sha256]
+                    properties:
+                      download: { $ref: "#/components/schemas/Link" }
+                      sha256: { type: string }
         default: { $ref: "#/components/responses/Refusal" }
 
   /invitations:

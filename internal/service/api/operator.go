@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/control"
+	"lifeboat/web"
 )
 
 // A link is an address, also drawn as a QR code.
@@ -26,14 +27,25 @@ func newLink(url string) (link, error) {
 	return link{URL: url, PNG: png}, err
 }
 
-// addresses gives what a phone scans to find this server, and to trust it.
+// An androidApp is where a phone gets the Android app, and the hash of what it should get.
+type androidApp struct {
+	Download link   `json:"download"`
+	SHA256   string `json:"sha256"`
+}
+
+// addresses gives what a phone scans to find this server, to trust it, and to get the Android app if there is one.
 func (a *api) addresses(w http.ResponseWriter, _ *http.Request) error {
 	site, errSite := newLink(a.host.URL())
 	authority, errAuthority := newLink(a.host.URL() + "/ca.crt")
-	if err := cmp.Or(errSite, errAuthority); err != nil {
+	download, errDownload := newLink(a.host.URL() + "/" + web.APKName)
+	if err := cmp.Or(errSite, errAuthority, errDownload); err != nil {
 		return err
 	}
-	return reply.JSON(w, http.StatusOK, map[string]link{"server": site, "authority": authority})
+	answer := map[string]any{"server": site, "authority": authority}
+	if sum, err := web.APKHash(); err == nil {
+		answer["android"] = androidApp{Download: download, SHA256: sum}
+	}
+	return reply.JSON(w, http.StatusOK, answer)
 }
 
 func (a *api) authority(w http.ResponseWriter, _ *http.Request) {
