@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Plays a one-site fleet on this machine, with the kernel capping the site's port from the lead-in on. Both directions
 # share the cap, as they do on a radio. It needs root, for a network namespace of its own.
-# Usage: unshare --net bench/fleet/capped.sh PROGRAM PLAN.json MACHINES WORK_DIR
+# Usage: unshare --net bench/fleet/capped.sh PROGRAM PLAN.json MACHINES WORK_DIR. PROGRAM is lifeboat-fleet.
 set -euo pipefail
 plan=$2
 if [ "$(ip -o link | grep -c 'state UP\|lo: <LOOPBACK,UP')" != 0 ]; then

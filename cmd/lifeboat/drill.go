@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"runtime"
@@ -20,12 +19,6 @@ type drillOptions struct {
 	json          bool
 	seed, draw    uint64
 	count, atOnce int
-}
-
-// An outcome is the result of one drill, or of a series.
-type outcome interface {
-	fmt.Stringer
-	OK() bool
 }
 
 func newDrillCommand() *cobra.Command {
@@ -46,7 +39,7 @@ func newDrillCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return o.print(cmd, result)
+			return drill.Print(result, o.json, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	flags := cmd.Flags()
@@ -66,7 +59,7 @@ func newDrillCommand() *cobra.Command {
 	return cmd
 }
 
-func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, err error) {
+func (o *drillOptions) run(cmd *cobra.Command, args []string) (result drill.Outcome, err error) {
 	o.Program, err = os.Executable()
 	if err != nil {
 		return nil, err
@@ -94,19 +87,4 @@ func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, e
 		o.Seed = &o.seed
 	}
 	return drill.Run(cmd.Context(), o.Options)
-}
-
-func (o *drillOptions) print(cmd *cobra.Command, result outcome) error {
-	words := cmd.OutOrStdout()
-	if o.json {
-		if err := drill.WriteJSON(words, result); err != nil {
-			return err
-		}
-		words = cmd.ErrOrStderr()
-	}
-	fmt.Fprintln(words, result)
-	if !result.OK() {
-		return errors.New("the drill failed")
-	}
-	return nil
 }

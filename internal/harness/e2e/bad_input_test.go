@@ -39,7 +39,7 @@ func TestMistakesAreNamedAndHarmNothing(t *testing.T) {
 		{"server's folder", "phone", "run", "--data", first.dir},
 		{"--budget", "phone", "run", "--data", site.path("amal"), "--budget", "lots"},
 		{"unknown command", "phone", "fly"},
-		{"unknown command", "fleet", "fly"},
+		{"go build ./cmd/lifeboat-fleet", "fleet", "share", "plan.json", "--machine", "0"},
 		{"lifeboat serve --data DIR --listen HOST:PORT", "serve", "--data", blank},
 		{"lifeboat kit check --kit FILE", "kit", "check", site.kit},
 		{"lifeboat revoke phone --data DIR NAME", "revoke", "--data", first.dir, "amal"},

@@ -34,10 +34,11 @@ type crew struct {
 	diary  *tally.Diary
 	phones map[int]*handset.Handset
 	record Record
+	doors  map[int]*door // by phone, from the lead-in on
 }
 
 func newCrew(sh *Share, site *plan.Site, number int) *crew {
-	c := &crew{Share: sh, site: site, number: number, pages: handset.NewPages(), record: Record{Site: site.N}}
+	c := &crew{Share: sh, site: site, number: number, pages: handset.NewPages(), record: Record{Site: site.N}, doors: map[int]*door{}}
 	c.clock = drilltime.New(drilltime.Epoch(sh.at(sh.Plan.ZeroS()).UnixMilli()), site.T(sh.now()))
 	return c
 }
@@ -73,7 +74,7 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 	var err error
 	for _, h := range c.phones {
 		if folder.IsPhone(h.Dir()) {
-			err = errors.Join(err, h.Boot(nil))
+			err = errors.Join(err, h.Boot(nil), h.StartListening())
 		}
 	}
 	var chores sync.WaitGroup
@@ -105,16 +106,19 @@ func (c *crew) makePhones(inHistory bool) {
 	for n := c.number; n < c.site.Phones.Count; n += len(c.site.Crews) {
 		engine := handset.EngineConfig(c.site.Scenario, n)
 		shortcuts := phone.Shortcuts{Unfold: c.pages.Unfold}
+		var peers handset.Peers
 		if inHistory {
 			engine.SyncPeriod = 100 * 365 * 24 * time.Hour // playHistory says when
 			shortcuts.Hasty = c.site.Hasty()
 			if engine.MaxAge > 0 {
 				shortcuts.AgedBefore = c.at(c.liveS()).Add(-engine.MaxAge).Unix()
 			}
+		} else {
+			peers = c.peers(n)
 		}
 		c.phones[n] = handset.New(handset.Config{
 			Dir: c.path(strconv.Itoa(n)), Engine: engine, Shortcuts: shortcuts, Clock: c.clock, Book: c.diary, Durable: true,
-			Dial: link.Dialer{Connect: c.connector(n)}.Dial,
+			Dial: link.Dialer{Connect: c.connector(n)}.Dial, Peers: peers,
 		})
 		c.phones[n].SetAwake(true)
 	}
@@ -144,11 +148,13 @@ func (c *crew) connector(phone int) func(context.Context, string, string) (net.C
 	}
 }
 
-// harm carries out a step on the phones that it names. The steps that concern the radio are the server's machine's.
+// harm carries out a step on the phones that it names. The server's machine does what concerns their links to the server.
 func (c *crew) harm(cue plan.Cue) (err error) {
 	for n, h := range c.phones {
 		_, on := h.Status()
 		switch {
+		case c.cutsOff(cue, n):
+			c.doors[n].setCut(cue.Begins)
 		case !cue.Phones.Has(n):
 		case cue.Do == scenario.PhoneAsleep:
 			h.SetAwake(!cue.Begins)

@@ -121,6 +121,7 @@ func (r *Report) String() string {
 		r.Name, r.Seed, r.Sites, r.Phones, r.Machines, r.MachinesRestarted, r.MachinesSilent)
 	fmt.Fprintf(&b, "  phones: %d lost, %d never enrolled, %d not settled by the lead-in, %d still waiting at the end\n",
 		r.PhonesLost, r.PhonesUnenrolled, r.PhonesUnsettled, r.PhonesWaiting)
+	fmt.Fprintf(&b, "  with no server: %d writes copied between phones, and %d rescued from lost ones\n", r.Copied, r.Rescued)
 	fmt.Fprintf(&b, "  machines' lag, in seconds: %s\n", r.LagS)
 	fmt.Fprintf(&b, "  servers: %v, %d not judged\n", r.States, r.SitesUnjudged)
 	for _, g := range r.Groups {

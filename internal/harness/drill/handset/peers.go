@@ -16,7 +16,7 @@ import (
 // Peers is how a handset meets other phones. With the zero value it meets none.
 type Peers struct {
 	Dial    transport.Dialer
-	Listen  func() net.Listener              // nil for a browser
+	Listen  func() (net.Listener, error)     // nil for a browser
 	Find    func(context.Context) []wire.Hub // likewise
 	Powered bool
 	// Board, if set, is what the phone shows of its colleagues' writes.
@@ -37,7 +37,10 @@ func (h *Handset) listen() (err error) {
 	if !h.listens || h.host == nil {
 		return nil
 	}
-	listener := h.cfg.Peers.Listen()
+	listener, err := h.cfg.Peers.Listen()
+	if err != nil {
+		return err
+	}
 	h.host.Listening([]string{listener.Addr().String()}, h.cfg.Peers.Powered)
 	h.stopListening, err = link.AnswerPhones(listener, h.host.Answer)
 	return err

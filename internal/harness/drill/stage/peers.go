@@ -22,7 +22,7 @@ const (
 func (p *Phone) peerConfig() handset.Peers {
 	peers := handset.Peers{Dial: link.Dialer{Connect: p.station.DialStation, Once: true}.Dial, Board: &p.viewer.board, Shortcuts: p.stage.views}
 	if phones := p.stage.Scenario.Phones; phones.Native.Has(p.N) {
-		peers.Listen = func() net.Listener { return p.station.Listen(net.JoinHostPort(p.station.IP(), "7444")) }
+		peers.Listen = func() (net.Listener, error) { return p.station.Listen(net.JoinHostPort(p.station.IP(), "7444")), nil }
 		peers.Find = p.findPeers
 		peers.Powered = phones.Powered.Has(p.N)
 	}

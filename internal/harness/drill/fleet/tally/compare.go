@@ -23,6 +23,9 @@ type Verdict struct {
 	Placed    int `json:"placed"`  // and positions too
 	// Forfeited is the writes that no promise covers, and that went with their phones.
 	Forfeited int `json:"forfeited"`
+	// Copied is the writes that were called copied. Rescued is those recovered of destroyed phones, though never called safe.
+	Copied  int `json:"copied"`
+	Rescued int `json:"rescued"`
 
 	Findings []string `json:"findings,omitempty"`
 }
@@ -91,8 +94,13 @@ func (v *Verdict) compareBoot(s Site, c Claim) (absent int) {
 	strays := s.Export.Strays[c.Key]
 	owed := c.Local
 	v.Written += c.Local
+	v.Copied += c.Copied
 	if c.Lost {
 		owed = c.Safe
+		if s.LostPhones < event.SafeCopies { // with more lost, a copied write may go, and no server can list it
+			owed = max(owed, c.Held)
+		}
+		v.Rescued += max(0, got.Count+strays-c.Safe)
 		v.Forfeited += max(0, c.Local-max(owed, got.Count+strays))
 	}
 	switch i := got.Count - c.From; {

@@ -18,6 +18,9 @@ type Claim struct {
 	Phone int    `json:"ph"`
 	Local int    `json:"l"` // its first so many writes were called local
 	Safe  int    `json:"s"` // and safe
+	// Held counts its first writes that were each called copied or safe, and Copied all that were called copied.
+	Held   int `json:"h,omitempty"`
+	Copied int `json:"c,omitempty"`
 	// Digests has the digest of its first From writes, and of each longer run up to all of them.
 	From    int      `json:"f"`
 	Digests []uint32 `json:"d"`
@@ -28,17 +31,18 @@ type Claim struct {
 }
 
 type boot struct {
-	phone       int
-	digests     []uint32 // of each run from the first write, the empty one included
-	writes      []write
-	local, safe int
-	stamped     int
-	places      uint32
-	settled     bool
+	phone        int
+	digests      []uint32 // of each run from the first write, the empty one included
+	writes       []write
+	local, safe  int
+	held, copied int
+	stamped      int
+	places       uint32
+	settled      bool
 }
 
 type write struct {
-	backlog, stamped, safe bool
+	backlog, stamped, copied, safe bool
 }
 
 // A Diary is the record of some phones of one site. It is a handset.Recorder, and is safe for concurrent use.
@@ -105,6 +109,13 @@ func (b *boot) note(n phone.Notice) (cleared bool) {
 	for w.safe = w.safe || n.State == event.Safe; b.safe < len(b.writes) && b.writes[b.safe].safe; {
 		b.safe++
 	}
+	if n.State == event.Copied && !w.copied {
+		w.copied = true
+		b.copied++
+	}
+	for b.held < len(b.writes) && (b.writes[b.held].copied || b.writes[b.held].safe) {
+		b.held++
+	}
 	return cleared
 }
 
@@ -142,7 +153,7 @@ func (d *Diary) Claims() (claims []Claim, stampedS float64) {
 		claims = append(claims, c)
 	}
 	for id, b := range d.boots {
-		c := Claim{Key: bootKey(b.phone, id), Phone: b.phone, Local: b.local, Safe: b.safe, From: b.local, Lost: d.lost[b.phone]}
+		c := Claim{Key: bootKey(b.phone, id), Phone: b.phone, Local: b.local, Safe: b.safe, Held: b.held, Copied: b.copied, From: b.local, Lost: d.lost[b.phone]}
 		if c.Lost {
 			c.From = b.safe
 		}
@@ -161,6 +172,7 @@ func Fold(claims []Claim, crew int) []Claim {
 	for _, c := range claims {
 		total.Local += c.Local
 		total.Safe += c.Safe
+		total.Copied += c.Copied
 		total.Cut = total.Cut || c.Cut
 		total.Digests[0] += c.Digests[c.Local-c.From]
 	}

@@ -114,6 +114,22 @@ func TestALostPhoneOwesOnlyWhatWasSafe(t *testing.T) {
 	}
 }
 
+func TestACopiedWriteOutlivesTwoPhones(t *testing.T) {
+	diary, export := story()
+	diary.Told(0, []phone.Notice{{ID: event.ID{Phone: 2, Boot: 7, Counter: 3}, State: event.Copied}})
+	diary.Lose(1)
+	claims, _ := diary.Claims()
+	if v := judge(t, tally.Site{Claims: claims, LostPhones: 2}, export, 0); !v.OK() || v.Copied != 1 || v.Rescued != 1 {
+		t.Errorf("with the copied write: %+v", v)
+	}
+	if v := judge(t, tally.Site{Claims: claims, LostPhones: 2}, export[:5], 0); v.Lost != 1 {
+		t.Errorf("without it, and two phones lost: %+v", v)
+	}
+	if v := judge(t, tally.Site{Claims: claims, LostPhones: 3}, export[:5], 0); !v.OK() || v.Forfeited != 1 {
+		t.Errorf("without it, and three phones lost: %+v", v)
+	}
+}
+
 func TestAnUnfinishedRebuildDoesNotPass(t *testing.T) {
 	diary, export := story()
 	claims, _ := diary.Claims()
