@@ -17,8 +17,8 @@ import (
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, its drugs and their classes, its report's items, or when a phone is absent",
-		newZoneCommand(), newDrugsCommand(), newDrugClassesCommand(), newReportItemsCommand(), newAbsentAfterCommand())
+	return group("setting", "Show or change the site's time zone, its languages, its drugs and their classes, its report's items, or when a phone is absent",
+		newZoneCommand(), newLanguageCommand(), newDrugsCommand(), newDrugClassesCommand(), newReportItemsCommand(), newAbsentAfterCommand())
 }
 
 func newZoneCommand() *cobra.Command {

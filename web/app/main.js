@@ -7,7 +7,7 @@ import { cover, covered } from "./cover.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { CutShort, install, installed, keepInstalled, updateNeeded } from "./install.js";
 import { join } from "./join.js";
-import { loadLanguage } from "./language.js";
+import { followWording, loadLanguage } from "./language.js";
 import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
@@ -76,7 +76,7 @@ async function keepUp() {
     if (status.retired) return retire();
     for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
     if (updateNeeded() && !formOpen() && !recording()) return location.reload();
-    if (status.ward !== ward && !formOpen()) {
+    if (!formOpen() && (status.ward !== ward || (await followWording(status)))) {
       ward = status.ward;
       await showTabs(() => status);
     }
@@ -110,6 +110,7 @@ async function main() {
     status = await call("status");
   }
   followSite(status);
+  await followWording(status);
   const unlocked = lock();
   await (await screens).showTabs(() => status);
   performance.mark("ready");

@@ -33,6 +33,8 @@ export interface Status {
   lacks: string;
   busy: boolean;
   version: number;
+  /** Grows whenever the site changes its own translations. */
+  wording_size: number;
   clock: { correction: number; dispute: number; set_back: boolean };
   zone: string;
   news?: string[];
@@ -305,6 +307,8 @@ export interface Calls {
   /** Fails unless a server of the invitation's site signed it or, with no invitation, one of this phone's. */
   checkStatement(asked: { signed: string; link?: string }): Statement;
   slipAddress(link: string): string;
+  /** The site's own messages, by language and key. */
+  wording(): Record<string, Record<string, string>>;
   servers(): string[];
   join(link: string): void;
   status(): Status;

@@ -52,6 +52,9 @@ func valuesOf(message string) (map[string]string, error) {
 	if strings.Count(message, "{") != strings.Count(message, "}") {
 		return nil, errors.New("its braces { and } do not pair up")
 	}
+	if strings.Contains(message, "'{") || strings.Contains(message, "'}") {
+		return nil, errors.New("a straight apostrophe before a brace hides the brace; write ’ instead")
+	}
 	parsing.Lock()
 	defer parsing.Unlock()
 	tokens, err := icu.Parse(message, nil)

@@ -29,6 +29,7 @@ const English = "en"
 // The keys that describe a language itself.
 const (
 	nameKey      = "language.name"
+	datesKey     = "language.dates"
 	directionKey = "language.direction"
 )
 

@@ -129,6 +129,8 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /report", token.Read, a.lanes.across.Guard(a.report))
 	route("GET /report-items", token.Read, a.reportItems)
 	route("POST /report-items", token.Operator, a.setReportItems)
+	route("GET /languages/{tag}", token.Read, a.showLanguage)
+	route("POST /languages/{tag}", token.Operator, a.setLanguage)
 	route("GET /drugs", token.Read, a.showDrugTable(siteDrugs))
 	route("POST /drugs", token.Operator, a.setDrugTable(siteDrugs))
 	route("GET /drug-classes", token.Read, a.showDrugTable(drugClasses))

@@ -504,6 +504,30 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /languages/{tag}:
+    parameters:
+      - { name: tag, in: path, required: true, description: "Such as fr, sw or pt-BR.", schema: { type: string } }
+    get:
+      operationId: getLanguage
+      summary: Every message of the app, as the site words it in one language
+      x-role: read
+      responses:
+        "200":
+          description: Messages in ICU MessageFormat, by key. Those that nobody has translated are in English.
+          content: { application/json: { schema: { type: object, additionalProperties: { type: string } } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setLanguage
+      summary: Correct or add a language. Messages that are left out go back to Lifeboat's own.
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, additionalProperties: { type: string } } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /drug-classes:
     get:
       operationId: getDrugClasses

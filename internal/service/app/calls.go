@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/format/wording"
 )
 
 // Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
@@ -50,6 +51,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return json.Marshal(a.handover())
 	case "checkpoints":
 		return json.Marshal(a.checkpoints())
+	case "wording":
+		return json.Marshal(wording.Settings(a.setting).Languages())
 	case "servers":
 		return json.Marshal(a.servers())
 	case "rescue":

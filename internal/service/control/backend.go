@@ -60,6 +60,8 @@ func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
 	writeOffCommand.handle(mux, h.writeOff)
 	settingCommand.handle(mux, h.setting)
 	setCommand.handle(mux, h.set)
+	languageCommand.handle(mux, h.language)
+	setLanguageCommand.handle(mux, h.setLanguage)
 	rehearseCommand.handle(mux, h.rehearse)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)

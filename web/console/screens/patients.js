@@ -3,6 +3,7 @@ import { h } from "../../common/dom.js";
 import { drugCards } from "./drugs.js";
 import { findCard } from "./find.js";
 import { importCard } from "./import.js";
+import { languageCard } from "./languages.js";
 import { questionCard } from "./questions.js";
 import { zoneCard } from "./zone.js";
 
@@ -11,7 +12,7 @@ export function patients() {
   const zone = zoneCard();
   zone.element.hidden = true;
   return {
-    before: [zone.element, importCard(), findCard(), questionCard(), ...drugCards()],
+    before: [zone.element, importCard(), findCard(), questionCard(), ...drugCards(), languageCard()],
     live(status) {
       zone.show(status);
       zone.element.hidden = Boolean(status.zone); // a list's times need one
