@@ -3,9 +3,10 @@ package main
 import "github.com/spf13/cobra"
 
 func newPhoneCommand() *cobra.Command {
-	return group("phone", "Enrol and run a phone without a browser",
+	return group("phone", "Enrol and run a phone outside a browser",
 		newPhoneJoinCommand(),
 		newPhoneRunCommand(),
+		newPhoneAppCommand(),
 		newPhoneHandoverCommand(),
 		newPhoneExportCommand(),
 	)

@@ -206,6 +206,7 @@ func (r statusReport) printHolders(t table) {
 		}
 	}
 	t.row("phones\t%d on the roster, %d connected, %d unheard", len(r.Phones), online, len(r.Unheard))
+	r.printLocked(t)
 	for _, p := range r.Phones {
 		if p.Retiring && !p.WrittenOff {
 			t.row("retiring\t%s has not erased itself yet; keep the app open on it", p.Name)

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"strings"
+	"time"
+
 	"github.com/dustin/go-humanize/english"
 
 	"lifeboat/internal/core/server"
@@ -30,5 +34,29 @@ func (r statusReport) printCarried(t table) {
 		if !p.KnownUntil.IsZero() {
 			t.row("\t%s's records are known up to %s. It may have written more.", p.Name, localTime(p.KnownUntil))
 		}
+	}
+}
+
+// printLocked names the phones that have really woken in a pocket and synced. It prints nothing at a site that has none.
+func (r statusReport) printLocked(t table) {
+	var lately, earlier []string
+	inUse := 0
+	for _, p := range r.Phones {
+		if p.Revoked || p.WrittenOff {
+			continue
+		}
+		inUse++
+		if time.Since(p.CopiedLocked) < time.Hour {
+			lately = append(lately, p.Name)
+		} else if !p.CopiedLocked.IsZero() {
+			earlier = append(earlier, p.Name)
+		}
+	}
+	if len(lately)+len(earlier) == 0 {
+		return
+	}
+	t.row("while locked\t%d of %d phones have copied in the last hour: %s", len(lately), inUse, cmp.Or(strings.Join(lately, ", "), "none"))
+	if len(earlier) > 0 {
+		t.row("\tOnly before that: %s", strings.Join(earlier, ", "))
 	}
 }

@@ -2,6 +2,7 @@
 // awake, and an alarm sounds when the server goes silent.
 import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
+import { fetchFromServer } from "./device.js";
 import { call } from "./engine.js";
 import { part } from "./parts.js";
 import { settings } from "./settings.js";
@@ -94,7 +95,7 @@ function notice() {
 async function askWhy({ refused }) {
   const servers = await call("servers");
   const signal = AbortSignal.timeout(beepEveryMs);
-  const health = await Promise.all(servers.map((at) => fetch(`${at}/healthz`, { signal }).catch(() => undefined)));
+  const health = await Promise.all(servers.map((at) => fetchFromServer(at, "/healthz", signal).catch(() => undefined)));
   if (health.some((response) => response?.status === 503)) return "diskFull";
   const running = servers.filter((_, i) => health[i]?.ok);
   // Another site's server refuses too.

@@ -1,4 +1,5 @@
 // What this phone remembers besides records. None of it leaves the phone.
+import { storeSettings, storedSettings } from "./device.js";
 
 /**
  * @typedef {object} Site
@@ -22,15 +23,13 @@
  * @property {number} wrongPins In a row.
  */
 
-const key = "lifeboat-settings-1";
-
 /** @returns {Settings} */
 export function settings() {
   const defaults = { store: "lifeboat", sites: {}, carer: "", carers: [], alwaysOn: false, wrongPins: 0 };
-  return { ...defaults, ...JSON.parse(localStorage.getItem(key) ?? "{}") };
+  return { ...defaults, ...storedSettings() };
 }
 
 /** @param {Partial<Settings>} changes */
 export function change(changes) {
-  localStorage.setItem(key, JSON.stringify({ ...settings(), ...changes }));
+  storeSettings(changes);
 }

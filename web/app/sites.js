@@ -2,7 +2,7 @@
 // when the phone leaves, so a record can neither go to the wrong site nor be lost by the move.
 import { t } from "../common/messages.js";
 import { call } from "./engine.js";
-import { eraseDatabases } from "./erase.js";
+import { eraseStore, fetchFromServer, slipInAddress } from "./device.js";
 import { change, settings } from "./settings.js";
 /** @import { Site } from "./settings.js" */
 /** @import { Statement, Status } from "./types.js" */
@@ -52,7 +52,7 @@ export function checkName({ site }) {
 export function askAbout(addresses, link) {
   return Promise.any(
     addresses.map(async (from) => {
-      const response = await fetch(`${from}/about.json`, { signal: AbortSignal.timeout(patienceMs) });
+      const response = await fetchFromServer(from, "/about.json", AbortSignal.timeout(patienceMs));
       return { from, statement: await call("checkStatement", { signed: await response.text(), link }) };
     }),
   );
@@ -72,8 +72,7 @@ export async function siteOfSlip(link) {
 
 /** Gives the invitation that the app was opened with, or nothing. */
 export function takeSlip() {
-  // An invitation is always https, though the demo serves this page from a loopback address without it.
-  const opened = location.hash.startsWith("#join=") ? `https://${location.host}/${location.hash}` : undefined;
+  const opened = location.hash.startsWith("#join=") ? slipInAddress() : undefined;
   const carried = sessionStorage.getItem(slipKey);
   sessionStorage.removeItem(slipKey);
   return opened ?? carried ?? "";
@@ -104,11 +103,7 @@ export function moveTo(next, status) {
 
 /** Deletes the current site's stores, and all that is remembered of the site. The engine must have been stopped. */
 export async function eraseSite() {
-  // The records go last, so that a phone that is closed halfway still knows that it has retired.
-  const caches = (await indexedDB.databases())
-    .map(({ name = "" }) => name)
-    .filter((name) => name.startsWith(`${store}-charts`));
-  await eraseDatabases([...caches, store]);
+  await eraseStore(store);
   change({ sites: Object.fromEntries(otherSites()), carer: "", carers: [], alwaysOn: false });
 }
 

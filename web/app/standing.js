@@ -2,6 +2,7 @@
 import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { screenMaySleep } from "./alarm.js";
+import { persist } from "./device.js";
 import { part } from "./parts.js";
 import { clockLines } from "./time.js";
 import { when } from "./words.js";
@@ -21,7 +22,7 @@ let allCopiedAt = -Infinity;
 
 /** Asks the browser never to clear the records when it is short of room. */
 export async function askToPersist() {
-  evictable = !(await navigator.storage.persist());
+  evictable = !(await persist());
 }
 
 /** Whether the browser refused that. */

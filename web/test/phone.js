@@ -4,6 +4,7 @@ import { spawnSync } from "node:child_process";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { cameraFile, openProfile, phoneScreen } from "./browser.js";
+import { NativeApp, nativeHost } from "./native-app.js";
 import { patienceMs } from "./site.js";
 /** @import { Page } from "playwright-core" */
 /** @import { Site } from "./site.js" */
@@ -15,6 +16,8 @@ const jargon = /\b(terms?|seal(s|ed)?|fingerprints?|ledger|stamp(s|ed)?)\b/i;
 export class Phone {
   /** What the page has thrown. @type {Error[]} */
   errors = [];
+  /** Its engine, if that is outside the browser. @type {NativeApp | undefined} */
+  native;
 
   /**
    * @param {string} home The profile's folder.
@@ -32,14 +35,16 @@ export class Phone {
   }
 
   /**
-   * Makes a new profile that trusts a site, and has not opened the app.
+   * Makes a new profile that has not opened the app. It trusts the site's certificate, unless its engine is native.
    * @param {Site} site
    * @param {string} name
    */
   static async blank(site, name) {
     const home = join(site.folder, name);
-    const browser = await openProfile(home, site.authority, phoneScreen);
-    return new Phone(home, await browser.newPage());
+    const browser = await openProfile(home, nativeHost ? undefined : site.authority, phoneScreen);
+    const phone = new Phone(home, await browser.newPage());
+    if (nativeHost) phone.native = await new NativeApp(join(home, "engine")).start();
+    return phone;
   }
 
   /**
@@ -58,9 +63,19 @@ export class Phone {
    * @param {string} carer
    */
   async join(link, carer) {
-    await this.page.goto(link);
+    await this.openSlip(link);
     await this.press("Join");
     await this.settleIn(carer);
+  }
+
+  /**
+   * Follows an invitation's link, as the phone's camera app would.
+   * @param {string} link
+   */
+  async openSlip(link) {
+    const url = new URL(this.native?.slipUrl(link) ?? link);
+    if (this.page.url().startsWith(`${url.origin}/`)) url.search = ""; // so that an open page is not loaded again
+    await this.page.goto(url.href);
   }
 
   /**
@@ -81,12 +96,12 @@ export class Phone {
     return tab;
   }
 
-  /** Ends the browser, starts it again, and unlocks the app. */
+  /** Ends the browser and the engine, starts them again, and unlocks the app. */
   async restart() {
     const url = this.page.url();
     await this.close();
     this.page = this.#watch(await (await openProfile(this.home, undefined, phoneScreen)).newPage());
-    await this.page.goto(url);
+    await this.page.goto((await this.native?.start())?.url ?? url);
     await this.enterPin();
   }
 
@@ -95,8 +110,9 @@ export class Phone {
     await this.enterPin();
   }
 
-  close() {
-    return this.page.context().close();
+  async close() {
+    await this.page.context().close();
+    await this.native?.kill();
   }
 
   async enterPin(prompt = "Enter the PIN", digits = pin) {
@@ -183,7 +199,7 @@ export class Phone {
    * @param {RegExp} text
    */
   filesWith(text) {
-    const folder = join(this.home, "profile", "Default", "IndexedDB");
+    const folder = this.native?.data ?? join(this.home, "profile", "Default", "IndexedDB");
     assert.ok(existsSync(folder));
     return spawnSync("grep", ["-rlaE", text.source, folder], { encoding: "utf8" }).stdout.split("\n").filter(Boolean);
   }

@@ -34,7 +34,7 @@ test("from a practice site to a real one", async (t) => {
     await real.saveAuthority();
     trust(phone.home, real.authority);
     await phone.restart();
-    await phone.page.goto(real.run("invite", "--name", "red", "--ward", "A"));
+    await phone.openSlip(real.run("invite", "--name", "red", "--ward", "A"));
     await phone.sees("This slip is for Vale");
     await phone.sees("1 record not saved yet");
     await shot("slip");
@@ -52,7 +52,7 @@ test("from a practice site to a real one", async (t) => {
   });
 
   await t.test("a slip of the site that it is in changes nothing", async () => {
-    await phone.page.goto(real.run("invite", "--name", "other"));
+    await phone.openSlip(real.run("invite", "--name", "other"));
     await phone.sees("This phone has already joined Vale");
     await phone.press("Stay in Vale");
   });
@@ -103,7 +103,7 @@ test("a join that seemed to fail does not keep the phone from another site's sli
   trust(join(practice.folder, "red"), real.authority);
   const phone = await Phone.blank(practice, "red");
   t.after(() => phone.close());
-  await phone.page.goto(practice.run("invite", "--name", "red"));
+  await phone.openSlip(practice.run("invite", "--name", "red"));
   await phone.sees("This invitation works once");
   // The engine's join goes through, and the page hears that it failed, as after a timeout.
   await phone.page.evaluate(

@@ -35,6 +35,7 @@ type Client struct {
 	Session        *Session      // nil while it is not connected
 	Link           flow.Link
 	Contact        int64         // when it last sent a message, in Unix milliseconds
+	CopiedLocked   int64         // when it last woke by itself and synced, likewise; zero if it has not
 	RosterHeld     roster.Vector // the records of the roster that it last said it has
 
 	Counted    bool      // it has reported under this server's fence, after which no other server can release it

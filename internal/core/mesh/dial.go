@@ -141,10 +141,11 @@ func (m *Mesh) handshakeGap() time.Duration {
 
 // dialsAtOnce reports whether writes are waiting for this phone to find a hub. They may be its own, or else it is on the
 // server's list, and so likely to be wanted as a holder. They may also be its colleagues', if its app is open.
+// A phone that has woken for a round has no time to wait, and is in no crowd.
 func (m *Mesh) dialsAtOnce() bool {
 	outbox, _ := m.cfg.Phone.Outbox()
 	waiting := m.author.copied.Len() < outbox.Len()
-	return waiting && m.author.stuck || (waiting || m.isListed() || m.view.Subscribed() && !m.inRush()) && !m.hasHub()
+	return waiting && m.author.stuck || (waiting || m.inRound || m.isListed() || m.view.Subscribed() && !m.inRush()) && !m.hasHub()
 }
 
 // hasHub reports whether some other phone is this one's hub, and seems to be there still.

@@ -79,6 +79,7 @@ type Output struct {
 type Situation struct {
 	Served  bool // a server is taking its writes
 	Joining bool // it is linked to a server that is new to it or is rebuilding, and so may be slow to answer
+	InRound bool // it has woken for a few seconds, and will then sleep again
 	Halted  bool // it can promise nothing: it is not enrolled, or is revoked, or its disk is full
 }
 
@@ -88,6 +89,7 @@ type Mesh struct {
 	self    wire.Hub
 	enabled bool
 	halted  bool
+	inRound bool
 
 	wall    int64
 	now     time.Duration // since the host's start; it paces all that is done now and then
@@ -164,7 +166,7 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 	if s.Halted && !m.halted {
 		m.view.Clear()
 	}
-	m.halted = s.Halted
+	m.halted, m.inRound = s.Halted, s.InRound
 	if s.Joining {
 		m.joinedAt = m.now
 	}

@@ -13,3 +13,14 @@ func (m *Mesh) Alone() bool { return !m.working() || !m.InTouch() && !m.hopeful(
 
 // Phones is about how many the site has in use.
 func (m *Mesh) Phones() int { return m.site.phones }
+
+// Helping reports whether the phone is meeting a hub, or has just held or passed on another phone's writes.
+func (m *Mesh) Helping() bool {
+	justMet := m.known.handshakes > 0 && m.now-m.known.handshakeAt < helpsFor
+	return m.now < m.helpUntil || justMet || len(m.hub.live)+len(m.hub.bulk) > 0
+}
+
+// ServerHasAnswered reports whether something has just answered at a server's address.
+func (m *Mesh) ServerHasAnswered() bool {
+	return m.answeredAt > 0 && m.now-m.answeredAt < answerTimeout
+}

@@ -62,6 +62,7 @@ type link struct {
 	syncing      bool
 	asking       asking
 	echo         echo
+	pocket       pocketLink
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -238,6 +239,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.news = *m
 		p.link.hushed = m.Hush
 		p.link.ponged = true
+		p.link.pocket.newsAt = now.Mono
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

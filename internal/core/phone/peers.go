@@ -44,6 +44,7 @@ func (p *Phone) drainMesh(now clock.Now) {
 	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{
 		Served:  p.served(now),
 		Joining: p.joining(now),
+		InRound: p.inRound(),
 		Halted:  !listed || revoked || p.id.Token != nil || p.id.retired || p.durability.noRoom,
 	})
 	for id := range copied.All() {

@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/core/carry"
 	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/core/quiet"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
@@ -117,6 +118,9 @@ type Phone struct {
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
 	sharesMoved bool                 // this sync has changed the shares, so another may do more
 
+	timer *quiet.Timer // nil unless the phone sleeps by itself
+	quiet quiet.Decision
+
 	out Output
 }
 
@@ -221,6 +225,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 func (p *Phone) Drain(now clock.Now) Output {
 	p.reads.judge(now)
 	p.noteDrain()
+	p.decideOnSleep(now)
 	p.reread(now)
 	p.sweepShares(now)
 	p.drainMesh(now)
@@ -236,6 +241,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.reportCarried()
 		p.report(now)
 		p.reportListening()
+		p.askForNews(now)
 		p.submit(now)
 		if len(p.out.Send) > 0 {
 			p.acknowledge()

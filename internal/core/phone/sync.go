@@ -115,6 +115,7 @@ func (p *Phone) setDuty(duty event.Spans) {
 func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.link.syncing = false
 	p.link.reportDue = true
+	p.noteSyncInPocket(now)
 	p.schedule.last = now.Wall
 	p.schedule.after = p.cfg.SyncPeriod + p.jitter()
 	if m.More && p.sharesMoved || p.foreign.news {

@@ -65,6 +65,8 @@ type PhoneStatus struct {
 	LastContact time.Time `json:"last_contact,omitzero"` // with this server, since it started
 	// LastContactBefore is with an earlier server, by the newest checkpoint that a phone has brought.
 	LastContactBefore time.Time `json:"last_contact_before,omitzero"`
+	// CopiedLocked is when the phone last woke by itself and synced with this server, with its screen off and on its battery.
+	CopiedLocked time.Time `json:"copied_locked,omitzero"`
 	// KnownUntil is the time of an unheard phone's newest write that its holders have brought. It may have written since.
 	KnownUntil time.Time `json:"known_until,omitzero"`
 }
@@ -122,6 +124,9 @@ func PhoneOf(m roster.Member, h *clients.Client) PhoneStatus {
 		p.Slow = h.Slow()
 		p.NoRoom = h.Session != nil && h.Session.NoRoom
 		p.LastContact = time.UnixMilli(h.Contact).UTC()
+		if h.CopiedLocked != 0 {
+			p.CopiedLocked = time.UnixMilli(min(h.CopiedLocked, h.Contact)).UTC() // the clock may have been put back since
+		}
 	}
 	return p
 }

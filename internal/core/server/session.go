@@ -106,6 +106,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.onSubmit(c, m, false)
 	case *wire.Carrying:
 		return s.writes.holders.Listed(c, m, s.afterRebuild())
+	case *wire.CopiedLocked:
+		c.Client.CopiedLocked = c.Client.Contact
 	case *wire.Timed:
 		s.members.hubs.Timed(c, m)
 	case *wire.Listening:

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/trust"
 )
@@ -93,14 +94,11 @@ func (a *announcer) closeSockets() (err error) {
 }
 
 func listenOn(on network) (*net.UDPConn, error) {
-	adapter, err := net.InterfaceByIndex(on.adapter)
+	socket, err := net.ListenMulticastUDP("udp4", &net.Interface{Index: on.adapter}, group)
 	if err != nil {
 		return nil, err
 	}
-	socket, err := net.ListenMulticastUDP("udp4", adapter, group)
-	if err != nil {
-		return nil, err
-	}
+	lan.Bind(socket)
 	options := ipv4.NewPacketConn(socket)
 	if err := errors.Join(options.SetMulticastTTL(255), options.SetMulticastLoopback(true)); err != nil {
 		return nil, errors.Join(err, socket.Close())

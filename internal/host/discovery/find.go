@@ -11,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
 
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/model/trust"
 )
 
@@ -36,7 +37,7 @@ func Find(ctx context.Context, site trust.Key) (urls []string) {
 // Browse asks once on every network, and returns the first limit of the site's devices that offer a service. The default
 // route alone would not do: at a site it may lead to a satellite link, or not exist.
 func Browse(ctx context.Context, service Service, site trust.Key, limit int) (all []Found) {
-	conn, err := net.ListenPacket("udp4", ":0")
+	conn, err := (&net.ListenConfig{Control: lan.Control}).ListenPacket(ctx, "udp4", ":0")
 	if err != nil {
 		return nil
 	}
@@ -63,10 +64,9 @@ func Browse(ctx context.Context, service Service, site trust.Key, limit int) (al
 func askEverywhere(conn *ipv4.PacketConn, service Service) {
 	query := dns.Msg{Question: []dns.Question{{Name: string(service), Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}
 	packet, _ := query.Pack() // its one name is a constant
-	networks, _ := net.Interfaces()
-	for _, network := range networks {
+	for _, network := range lan.Adapters() {
 		const usable = net.FlagUp | net.FlagMulticast
-		if network.Flags&usable == usable && conn.SetMulticastInterface(&network) == nil {
+		if network.Flags&usable == usable && conn.SetMulticastInterface(&network.Interface) == nil {
 			_, _ = conn.WriteTo(packet, nil, group) // a network that fails has nobody within reach
 		}
 	}

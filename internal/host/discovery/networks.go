@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+
+	"lifeboat/internal/host/lan"
 )
 
 // network is one of the machine's IPv4 addresses, on an adapter that is connected and can multicast.
@@ -15,15 +17,12 @@ type network struct {
 // networksWith lists the networks on which the machine has the given address, or all of them if it is nil or unspecified.
 func networksWith(ip net.IP) (networks []network) {
 	const usable = net.FlagUp | net.FlagRunning | net.FlagMulticast
-	adapters, _ := net.Interfaces() // an error is the same as having no network
-	for _, adapter := range adapters {
+	for _, adapter := range lan.Adapters() {
 		if adapter.Flags&usable != usable {
 			continue
 		}
-		addresses, _ := adapter.Addrs()
-		for _, address := range addresses {
-			prefix, err := netip.ParsePrefix(address.String())
-			if err != nil || !prefix.Addr().Is4() || prefix.Addr().IsLoopback() {
+		for _, prefix := range adapter.Addresses {
+			if !prefix.Addr().Is4() || prefix.Addr().IsLoopback() {
 				continue
 			}
 			if ip == nil || ip.IsUnspecified() || ip.Equal(prefix.Addr().AsSlice()) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/storage/kit"
 )
@@ -106,7 +107,7 @@ func (d Dialer) connect(ctx context.Context, network, address string) (net.Conn,
 	if d.Connect != nil {
 		return d.Connect(ctx, network, address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, address)
+	return (&net.Dialer{Control: lan.Control}).DialContext(ctx, network, address)
 }
 
 type answer struct {

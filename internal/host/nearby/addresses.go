@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/lan"
 )
 
 // mostNetworks is how many IP addresses a hub gives out. One more place is kept for what browsers need.
@@ -15,16 +16,9 @@ const mostNetworks = wire.MaxAddresses - 1
 
 // machineNetworks lists the machine's address on each network that it is connected to.
 func machineNetworks() (networks []netip.Prefix) {
-	adapters, _ := net.Interfaces() // an error is the same as having no network
-	for _, adapter := range adapters {
-		if adapter.Flags&net.FlagRunning == 0 {
-			continue
-		}
-		addresses, _ := adapter.Addrs()
-		for _, address := range addresses {
-			if network, err := netip.ParsePrefix(address.String()); err == nil {
-				networks = append(networks, network)
-			}
+	for _, adapter := range lan.Adapters() {
+		if adapter.Flags&net.FlagRunning != 0 {
+			networks = append(networks, adapter.Addresses...)
 		}
 	}
 	return networks

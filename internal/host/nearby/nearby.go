@@ -16,6 +16,7 @@ import (
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/trust"
@@ -36,6 +37,8 @@ type Network struct {
 	OnPort  func(port int) // is told the port that was taken
 	NoMDNS  bool           // neither announce nor search
 	Log     *slog.Logger
+	// Charging, if set, reports whether the device is plugged in. It stays awake then, so it ranks as a powered one.
+	Charging func() bool
 
 	beyondLoopback atomic.Bool
 }
@@ -45,7 +48,7 @@ func (n *Network) Dial(ctx context.Context, url string) (transport.Link, error) 
 	if !n.mayDial(url) {
 		return nil, fmt.Errorf("%s is not on this phone's network", url)
 	}
-	return link.Dialer{Connect: (&net.Dialer{KeepAlive: noKeepAlive}).DialContext, Once: true}.Dial(ctx, url)
+	return link.Dialer{Connect: (&net.Dialer{KeepAlive: noKeepAlive, Control: lan.Control}).DialContext, Once: true}.Dial(ctx, url)
 }
 
 // mayDial checks an address that came from another device. It must be a plain IP address, and a loopback one for a

@@ -14,7 +14,10 @@ import (
 	"lifeboat/internal/host/wake"
 )
 
-const checkNetworksEvery = time.Second
+const (
+	checkNetworksEvery = time.Second
+	checkAsleepEvery   = 250 * time.Millisecond
+)
 
 // Serve answers other phones for a host until stop is called. It follows the machine from one network to the next.
 func (n *Network) Serve(host *phonehost.Host) (stop func()) {
@@ -29,7 +32,9 @@ func (n *Network) Serve(host *phonehost.Host) (stop func()) {
 
 func (n *Network) keepListening(ctx context.Context, host *phonehost.Host) {
 	for warned := false; ctx.Err() == nil; {
-		if err := n.listen(ctx, host); err != nil {
+		if host.Asleep() { // a caller is refused at once, and so wastes no handshake
+			wake.After(ctx, checkAsleepEvery)
+		} else if err := n.listen(ctx, host); err != nil {
 			if !warned {
 				n.Log.Warn("other phones cannot connect to this one; it still connects to them", "error", err)
 			}
@@ -39,7 +44,7 @@ func (n *Network) keepListening(ctx context.Context, host *phonehost.Host) {
 	}
 }
 
-// listen keeps the phone's sockets open, until ctx ends or the phone's servers move onto or off loopback.
+// listen keeps the phone's sockets open, until ctx ends, the phone sleeps, or its servers move onto or off loopback.
 func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 	beyondLoopback := discovery.OnNetwork(host.ServerAddresses())
 	n.beyondLoopback.Store(beyondLoopback)
@@ -65,14 +70,14 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 		if beyondLoopback {
 			addresses = bestAddresses(machineNetworks(), servers, n.Port)
 		}
-		host.Listening(append(addresses, forBrowsers...), n.Powered)
+		host.Listening(append(addresses, forBrowsers...), n.Powered || n.Charging != nil && n.Charging())
 		if self, answers := host.Announcement(); !answers || n.NoMDNS {
 			current.end()
 		} else if text := textOf(self); !slices.Equal(text, current.text) {
 			current.end()
 			current = n.announce(ip, text)
 		}
-		if !wake.After(ctx, checkNetworksEvery) {
+		if !wake.After(ctx, checkNetworksEvery) || host.Asleep() {
 			break
 		}
 	}

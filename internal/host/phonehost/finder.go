@@ -66,7 +66,7 @@ func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 	length := redialAfter
 	if trusted {
 		f.favourite = url
-		if !f.host.isAsleep() {
+		if !f.host.Asleep() {
 			f.quick = quickRounds
 		}
 		length = max(0, length-lasted)
@@ -75,7 +75,7 @@ func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 		f.favourite = ""
 		length = min(2*max(f.rests[url].length, length), longestRest)
 	}
-	if !f.host.isAsleep() && !errors.Is(f.host.Trouble(), phone.ErrRestarted) {
+	if !f.host.Asleep() && !errors.Is(f.host.Trouble(), phone.ErrRestarted) {
 		f.rests[url] = rest{length: length, until: time.Now().Add(length)}
 	}
 }
@@ -114,7 +114,7 @@ func (f *finder) find(ctx context.Context) *session {
 			hung[a.url] = hung[a.url] || a.hung
 			f.host.dialFailed(a.err)
 		case <-round.C:
-			if f.host.isAsleep() {
+			if f.host.Asleep() {
 				f.lost = time.Time{}
 				return nil
 			}

@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/quiet"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
@@ -45,6 +46,8 @@ type Config struct {
 	Topics func(*event.Event) []post.Topic
 	// Asleep starts the phone asleep.
 	Asleep bool
+	// Quiet, if set, is told over and over whether the phone may be suspended, on the same goroutine as Report.
+	Quiet func(quiet.Decision)
 	// Report, if set, is given each output that has notices, charts, colleagues' writes or a hang-up, once it is durable.
 	// It is called in order, on one goroutine, and may call Do and Write.
 	Report func(phone.Output)
@@ -71,6 +74,8 @@ type Host struct {
 	flushers []chan struct{}
 	settlers []chan struct{} // like flushers, but they do not wait for a disk that takes nothing
 	trouble  error
+
+	putToSleep bool // by SetAwake, and not by the engine's own decision
 }
 
 // Start runs p until Close. From now on, p may be used only through the host.
@@ -84,7 +89,7 @@ func Start(p *phone.Phone, cfg Config) *Host {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Host{
-		cfg: cfg, stop: stop, life: ctx, phone: p, asleep: cfg.Asleep,
+		cfg: cfg, stop: stop, life: ctx, phone: p, asleep: cfg.Asleep, putToSleep: cfg.Asleep,
 		input: wake.New(), woken: wake.New(), peers: map[mesh.Link]*peer{},
 	}
 	p.Mesh().View().Topics = cfg.Topics
@@ -125,18 +130,6 @@ func (h *Host) Status() phone.Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.phone.Status()
-}
-
-// SetAwake wakes the phone or puts it to sleep. A sleeping phone does not dial, and drops its link as soon as
-// it has finished what it had begun. It drops its links with other phones at once.
-func (h *Host) SetAwake(awake bool) {
-	h.Do(func(p *phone.Phone, now clock.Now) {
-		h.asleep = !awake
-		p.Mesh().SetEnabled(now, h.cfg.DialPeer != nil && awake)
-	})
-	if awake {
-		h.woken.Raise()
-	}
 }
 
 // Flush waits until all that the engine has been given is durable and reported.

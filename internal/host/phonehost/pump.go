@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/quiet"
 	"lifeboat/internal/host/wake"
 )
 
@@ -36,6 +37,7 @@ func (h *Host) pump(ctx context.Context) {
 type step struct {
 	phone.Output
 	session  *session
+	quiet    quiet.Decision
 	doze     bool
 	doubtful bool
 	flushers []chan struct{}
@@ -50,6 +52,8 @@ func (h *Host) drain(tick bool) step {
 		h.phone.Tick(now)
 	}
 	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers, settlers: h.settlers}
+	s.quiet = h.phone.Quiet()
+	h.followSleep(now)
 	s.doubtful = s.session != nil && h.phone.Doubtful(now)
 	h.writes.noteWrites(s.Notices)
 	h.flushers = nil
@@ -100,6 +104,7 @@ func (h *Host) carryOut(ctx context.Context, s step) {
 	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || s.Peers.Posts || s.Hangup != nil) {
 		h.cfg.Report(s.Output)
 	}
+	h.reportQuiet(s)
 	for _, done := range slices.Concat(s.flushers, s.settlers) {
 		close(done)
 	}

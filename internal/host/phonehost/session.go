@@ -26,7 +26,7 @@ type session struct {
 func (h *Host) stayLinked(ctx context.Context) {
 	finder := newFinder(h)
 	for ctx.Err() == nil {
-		if h.isAsleep() {
+		if h.Asleep() {
 			select {
 			case <-ctx.Done():
 			case <-h.woken:
@@ -37,12 +37,6 @@ func (h *Host) stayLinked(ctx context.Context) {
 			finder.ended(s.url, trusted, time.Since(began))
 		}
 	}
-}
-
-func (h *Host) isAsleep() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.asleep
 }
 
 // converse feeds the engine from a link until it ends, and reports whether the engine accepted the server.

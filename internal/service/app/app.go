@@ -50,6 +50,11 @@ type Config struct {
 	DialHub transport.Dialer
 	// Clock times the phone's records. The default is the system's.
 	Clock clock.Source
+	// SyncPeriod and CopiedWhileRunning are as in phone.Config.
+	SyncPeriod         time.Duration
+	CopiedWhileRunning bool
+	// StartHost, if set, takes the place of phonehost.Start. It also returns what to call before the host is closed.
+	StartHost func(*phone.Phone, phonehost.Config) (host *phonehost.Host, stop func())
 }
 
 // An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
@@ -59,6 +64,7 @@ type App struct {
 
 	mu           sync.Mutex
 	host         *phonehost.Host   // nil until the phone has an identity
+	stopServing  func()            // from Config.StartHost
 	chartCache   *chartcache.Cache // see files
 	unfiled      []phone.Pending   // the outbox at the start, which the chart cache may not have saved
 	void         event.Spans       // the positions that servers' revocations keep out of the history
@@ -91,14 +97,17 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{FormsEndWithBoot: true, Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare})
+	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{
+		FormsEndWithBoot: true, Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare,
+		SyncPeriod: a.cfg.SyncPeriod, CopiedWhileRunning: a.cfg.CopiedWhileRunning,
+	})
 	if err != nil {
 		return err
 	}
 	a.pace.asOf = p.Status().AsOf
 	a.unfiled = p.Outbox()
 	a.void = p.Roster().Void()
-	a.host = phonehost.Start(p, phonehost.Config{
+	a.host, a.stopServing = a.startHost(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
 		Clock: a.cfg.Clock, DialPeer: a.cfg.DialHub, PeerURLs: direct.URLs, Topics: topics.Of,
 	})
@@ -128,11 +137,12 @@ func keeps(e *event.Entry, entity int, author, self roster.Member) bool {
 // Close stops the engine. The stores stay open.
 func (a *App) Close() {
 	a.mu.Lock()
-	host := a.host
+	host, stopServing := a.host, a.stopServing
 	a.host = nil
 	a.saving.abandon()
 	a.mu.Unlock()
 	if host != nil {
+		stopServing()
 		host.Close()
 	}
 }

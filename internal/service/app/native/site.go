@@ -1,0 +1,176 @@
+package native
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/service/app"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store/atomicstore"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+// screenGoneAfter is how long after a screen's last turn the engine takes it to be closed. An open one rests for a second.
+const screenGoneAfter = 3 * time.Second
+
+// A site is the app at work on one site's folder.
+type site struct {
+	cfg             Config
+	dir             string
+	records, charts *folder.Store
+	app             *app.App
+	noteStopped     func()
+
+	workedAt, shownAt atomic.Pointer[time.Time] // when a screen last gave the engine a turn; and a visible screen
+	joins             atomic.Int32              // how many are under way
+	retired           atomic.Bool
+	// replacesRetired is set on the blank site that follows an erasure, until it joins. A screen that was hidden
+	// meanwhile must still be told that the phone has retired.
+	replacesRetired atomic.Bool
+
+	inUse  sync.RWMutex // each call holds it for reading
+	closed bool
+}
+
+// openSite keeps the first site in the data folder itself, where the other `lifeboat phone` commands look.
+func openSite(cfg Config, name string) (_ *site, err error) {
+	s := &site{cfg: cfg, dir: cfg.Dir}
+	if name != firstStore {
+		s.dir = filepath.Join(cfg.Dir, "sites", name)
+	}
+	options := diskstore.Options{Budget: phone.DefaultBudget, Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable}
+	if s.records, err = folder.OpenPhoneWith(keysOf(s.dir, cfg.Shell), s.dir, options); err != nil {
+		return nil, err
+	}
+	if err := s.openCharts(); err != nil {
+		return nil, errors.Join(err, s.records.Close())
+	}
+	cache := atomicstore.Open(s.charts)
+	s.app, err = app.Open(app.Config{
+		Store: s.records, Cache: cache, Shred: s.shredder(cache), Dial: link.Dialer{}.Dial, Zone: cfg.Zone, Clock: deviceClock(),
+		SyncPeriod: cfg.SyncPeriod, CopiedWhileRunning: folder.CopiedWhileRunning(s.dir), StartHost: s.startHost,
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.records.Close(), s.charts.Close())
+	}
+	s.noteStopped = folder.NoteRunning(s.dir)
+	return s, nil
+}
+
+func (s *site) chartsDir() string { return filepath.Join(s.dir, "charts") }
+
+// openCharts starts the chart cache afresh if it cannot be read, since the engine can make it again.
+func (s *site) openCharts() (err error) {
+	keys := keysOf(s.chartsDir(), s.cfg.Shell)
+	if s.charts, err = folder.OpenPhoneWith(keys, s.chartsDir(), diskstore.Options{}); err == nil {
+		return nil
+	}
+	s.cfg.Log.Warn("the chart cache cannot be read, and is made again", "error", err)
+	if err := folder.ErasePhone(keys, s.chartsDir()); err != nil {
+		return err
+	}
+	s.charts, err = folder.OpenPhoneWith(keys, s.chartsDir(), diskstore.Options{})
+	return err
+}
+
+// shredder gives the function that clears a revoked phone's deleted charts out of the files. The app calls it at every
+// turn, so it does nothing once it has succeeded. The engine clears its own store.
+func (s *site) shredder(cache *atomicstore.Store) func() error {
+	done := false
+	return func() (err error) {
+		if !done {
+			err = cache.SyncAndPurge()
+		}
+		done = err == nil
+		return err
+	}
+}
+
+// call runs one of a screen's requests.
+func (s *site) call(method string, argument []byte) ([]byte, error) {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	switch {
+	case method == "work" && (s.retired.Load() || s.replacesRetired.Load()):
+		return json.Marshal(app.Status{Retired: true})
+	case s.closed:
+		return nil, errors.New("this site has been closed")
+	case method == "work":
+		return s.workForScreen(argument)
+	case method == "join":
+		s.replacesRetired.Store(false)
+		s.joins.Add(1)
+		defer s.joins.Add(-1)
+	}
+	return s.app.Call(method, argument)
+}
+
+func (s *site) workForScreen(argument []byte) ([]byte, error) {
+	var on app.Occasion
+	if err := json.Unmarshal(argument, &on); err != nil {
+		return nil, err
+	}
+	s.workedAt.Store(new(time.Now()))
+	if on.Visible {
+		s.shownAt.Store(new(time.Now()))
+	}
+	status, err := s.work(on)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(status)
+}
+
+func (s *site) work(on app.Occasion) (app.Status, error) {
+	status, err := s.app.Work(on)
+	if status.Retired {
+		s.retired.Store(true)
+	}
+	return status, err
+}
+
+func recent(at *atomic.Pointer[time.Time]) bool {
+	return time.Since(*cmp.Or(at.Load(), &time.Time{})) < screenGoneAfter
+}
+
+// tend passes on the device's news, and gives the app its turn if no screen is doing so. It reports whether there is more to do.
+func (s *site) tend(ctx context.Context) (busy bool) {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	host := s.app.Host()
+	if host == nil {
+		return false
+	}
+	s.followDevice(ctx, host)
+	if recent(&s.workedAt) {
+		return false
+	}
+	status, _ := s.work(app.Occasion{}) // it fails only while the phone is joining
+	return status.Busy
+}
+
+func (s *site) close() error {
+	s.inUse.Lock()
+	defer s.inUse.Unlock()
+	s.closed = true
+	s.app.Close()
+	defer s.noteStopped()
+	return errors.Join(s.records.Close(), s.charts.Close())
+}
+
+// erase deletes a closed site. The records go last, so that a phone that is stopped halfway still knows that it has retired.
+func (s *site) erase() error {
+	if err := folder.ErasePhone(keysOf(s.chartsDir(), s.cfg.Shell), s.chartsDir()); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(s.chartsDir()), folder.ErasePhone(keysOf(s.dir, s.cfg.Shell), s.dir))
+}

@@ -1,0 +1,50 @@
+package atomicstore_test
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"lifeboat/internal/storage/store/atomicstore"
+	"lifeboat/internal/storage/store/memstore"
+	"lifeboat/internal/storage/store/storetest"
+)
+
+func subject(beneath *memstore.Store) storetest.Subject {
+	return storetest.Subject{Store: atomicstore.Open(beneath), SetFull: beneath.SetFull, Crash: func(r *rand.Rand) storetest.Subject {
+		beneath.Crash(r)
+		return subject(beneath)
+	}}
+}
+
+func TestContract(t *testing.T) {
+	storetest.Store(t, func(*testing.T) storetest.Subject { return subject(memstore.New()) })
+}
+
+func TestACrashLeavesExactlyTheLastSyncAndNoStraySlots(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	beneath := memstore.New()
+	st := atomicstore.Open(beneath)
+	synced := map[string][]byte{}
+	for range 3000 {
+		switch key := string([]byte{0xff, byte(r.IntN(8))}); r.IntN(8) {
+		case 0:
+			storetest.Must(t, st.Sync())
+			synced, _ = storetest.Contents(st)
+		case 1:
+			beneath.Crash(r)
+			st = atomicstore.Open(beneath)
+			if got, err := storetest.Contents(st); err != nil || !maps.EqualFunc(got, synced, bytes.Equal) {
+				t.Fatalf("after a crash the store has %x (%v), and the last sync had %x", got, err, synced)
+			}
+			if slots := len(beneath.List()) - 1; slots != len(synced) {
+				t.Fatalf("%d slots are kept for %d keys", slots, len(synced))
+			}
+		case 2, 3:
+			st.Delete(key)
+		default:
+			st.Put(key, storetest.Bytes(r, 8))
+		}
+	}
+}
