@@ -69,6 +69,7 @@ func (d *drill) measure(report *Report, day *window) (servers []*stage.Server) {
 	d.measureFreezes(report)
 	report.RoutineAirBytes = day.airBytes
 	report.RoutineAirShare = math.Round(day.airShare*1000) / 1000
+	report.Pockets = day.pockets()
 	peak := d.site.PeakBytes
 	for _, p := range d.stage.Phones {
 		peak = max(peak, p.PeakBytes())
@@ -100,6 +101,7 @@ func (d *drill) measureOutage(report *Report, outage *window) {
 	report.SeenP99Ms = new(waits.P99Ms())
 	report.SeenSamples = len(waits)
 	report.OutageAirShare = new(math.Round(outage.airShare*1000) / 1000)
+	report.OutagePockets = outage.pockets()
 }
 
 func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) error {

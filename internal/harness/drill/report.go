@@ -36,6 +36,10 @@ type Report struct {
 	ChartReadP99Ms  float64 `json:"chart_read_p99_ms,omitempty"`
 	ChartReads      int     `json:"chart_reads,omitempty"`
 
+	// The quiet mode, in the lead-in and in the outage's stretch of real time. Each is nil if no phone lay in a pocket throughout.
+	Pockets       *Pockets `json:"pockets,omitempty"`
+	OutagePockets *Pockets `json:"outage_pockets,omitempty"`
+
 	// Copying between phones, in the stretch of the outage that was played in real time. They are nil if there was none.
 	CopiedP99Ms    *float64 `json:"copied_p99_ms"`
 	CopiedSamples  int      `json:"copied_samples"`
@@ -67,6 +71,14 @@ func (r *Report) String() string {
 		line("with no server", "copied in %.0f ms at p99, of %d writes, on %.0f%% of the airtime", *r.CopiedP99Ms, r.CopiedSamples, 100**r.OutageAirShare)
 		line("", "seen by the whole ward in %.0f ms at p99, of %d records", *r.SeenP99Ms, r.SeenSamples)
 	}
+	inPockets := func(label string, p *Pockets) {
+		if p != nil {
+			line(label, "awake for %.2f%% of %.0f s (at most %.2f%%), and %.1f MB a day, of %d idle phones",
+				100*p.AwakeShare, p.OverS, 100*p.MostAwakeShare, megabytes(p.BytesPerDay), p.Phones)
+		}
+	}
+	inPockets("in a pocket", r.Pockets)
+	inPockets("and no server", r.OutagePockets)
 	line("fullest phone", "%.1f MB", r.PhonePeakMB)
 	if r.PhonesNeeded > 0 {
 		line("enough phones", "any %d of %d, or %d for the essentials; tried on %d draws", r.PhonesNeeded, r.PhonesCounted, r.PhonesNeededForEssentials, r.PhoneDraws)

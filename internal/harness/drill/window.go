@@ -14,6 +14,8 @@ type window struct {
 	airtimes []time.Duration // of each channel, when the window began
 	airShare float64         // of the busiest channel
 	airBytes int64           // all traffic up to the window's end, that of the history included
+
+	pocketsBefore, pocketsAfter []stage.PocketReading
 }
 
 // measure puts a window of so many seconds on the agenda. It ends before any step that is added later for the same time.
@@ -26,6 +28,7 @@ func (a *agenda) measure(s *stage.Stage, end, seconds float64) *window {
 
 func (w *window) begin(s *stage.Stage) error {
 	w.from = s.Clock.T()
+	w.pocketsBefore = s.ReadPockets()
 	for _, c := range s.Channels {
 		w.airtimes = append(w.airtimes, c.Counters().Airtime)
 	}
@@ -34,6 +37,7 @@ func (w *window) begin(s *stage.Stage) error {
 
 func (w *window) end(s *stage.Stage) error {
 	w.to = s.Clock.T()
+	w.pocketsAfter = s.ReadPockets()
 	w.airBytes = s.Site.AirBytes + s.Traffic().Bytes()
 	for i, c := range s.Channels {
 		w.airShare = max(w.airShare, (c.Counters().Airtime-w.airtimes[i]).Seconds()/max(1, w.to-w.from))

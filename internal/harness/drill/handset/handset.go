@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/quiet"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
@@ -67,12 +68,14 @@ type Handset struct {
 	cfg    Config
 	skew   atomic.Int64 // of its calendar, in milliseconds
 	notice wake.Signal
+	sleep  sleepMeter
 
 	mu     sync.Mutex // guards all below
 	store  *folder.Store
 	engine *phone.Phone
 	host   *phonehost.Host // nil while it is off
 	awake  bool
+	device *quiet.Device // as this boot was last told of it
 	peak   int64
 
 	listens       bool
@@ -112,13 +115,14 @@ func (h *Handset) Boot(invitation *wire.Invitation) error {
 	engine.Mesh().View().Shortcuts = h.cfg.Peers.Shortcuts
 	h.store = st
 	h.engine = engine
+	h.device = nil
 	return h.serve()
 }
 
 func (h *Handset) serve() error {
 	h.host = phonehost.Start(h.engine, phonehost.Config{
 		Store: h.store, Dial: h.cfg.Dial, Discover: h.cfg.Discover, Clock: h.now, Asleep: !h.awake, Report: h.report,
-		DialPeer: h.cfg.Peers.Dial, FindPeers: h.cfg.Peers.Find, Topics: topics.Of,
+		DialPeer: h.cfg.Peers.Dial, FindPeers: h.cfg.Peers.Find, Topics: topics.Of, Quiet: h.noteDecision,
 	})
 	if board := h.cfg.Peers.Board; board != nil {
 		board.attach(h.host)

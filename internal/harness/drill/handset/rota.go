@@ -33,15 +33,16 @@ func (r Rota) Away(t float64) bool { return r.scenario.Presence(r.phone, t) == s
 
 // Awake reports whether the phone is awake at t, and if so whether that is only for a sync.
 func (r Rota) Awake(t float64) (awake, toSync bool) {
+	wakes := r.scenario.Sync.Background && !r.scenario.RunsQuietMode(r.phone) // or else its own timer wakes it
 	switch presence, sync := r.scenario.Presence(r.phone, t), r.scenario.Sync; {
 	case presence == scenario.Away:
 		return false, false
 	case presence == scenario.Dozing:
-		awake = sync.Background && into(t, dozeEvery, r.wake) < WakeS
+		awake = wakes && into(t, dozeEvery, r.wake) < WakeS
 	case r.scenario.Phones.Powered.Has(r.phone), into(t, screenCycle, r.screen) < screenCycle*sync.ScreenOnShare:
 		return true, false
 	default:
-		awake = sync.Background && into(t, sync.PeriodS, r.wake) < WakeS
+		awake = wakes && into(t, sync.PeriodS, r.wake) < WakeS
 	}
 	return awake, awake
 }

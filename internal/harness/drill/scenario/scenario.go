@@ -62,7 +62,12 @@ type Sync struct {
 	ScreenOnShare float64 `json:"screen_on_share"`
 	// Background lets a phone sync with its screen off, as a native program can and a web app cannot.
 	Background bool `json:"background"`
+	// Quiet has native phones run the product's quiet mode while their screens are off, in place of a fixed rota of wakings.
+	Quiet bool `json:"quiet,omitempty"`
 }
+
+// RunsQuietMode reports whether a phone's own engine says when it sleeps and wakes.
+func (s *Scenario) RunsQuietMode(phone int) bool { return s.Sync.Quiet && s.Phones.Native.Has(phone) }
 
 // A Shift is the hours in which some phones are in use.
 type Shift struct {

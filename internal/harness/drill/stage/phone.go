@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/quiet"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
@@ -42,7 +43,9 @@ type phoneState struct {
 	writtenOff      bool
 	harmed          bool // it has been lost, wiped, restored, corrupted or squeezed
 	away, awake     bool
+	pocketed        bool // it runs the quiet mode, and its screen is off
 	offline         bool
+	disturbed       float64 // when it was last anything but pocketed
 	awakeUntil      float64
 	unansweredSince float64 // when a browser's present run of failed dials began; infinite if there is none
 }
@@ -120,7 +123,7 @@ func (p *Phone) change(f func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f()
-	p.viewer.setOpen(p.present && p.awake, p.stage.Clock.T())
+	p.viewer.setOpen(p.present && p.awake && !p.pocketed, p.stage.Clock.T())
 }
 
 func (p *Phone) state() phoneState {
@@ -169,7 +172,7 @@ func (p *Phone) WillReach(server *Server, by float64) bool {
 		return false
 	}
 	_, wakes := p.rota.NextWaking(p.stage.Clock.T(), min(by, p.stage.Clock.T()+86400))
-	return wakes || p.state().awake
+	return wakes || p.state().awake || p.state().pocketed
 }
 
 // Tend wakes each phone, or lets it sleep, as its rota says for a stretch of time that ends now. A waking that fell
@@ -177,6 +180,9 @@ func (p *Phone) WillReach(server *Server, by float64) bool {
 func (s *Stage) Tend(from, to float64, staggerSyncs bool) {
 	lateWaking := s.lateWaking()
 	for _, p := range s.Phones {
+		if p.runsQuietMode() {
+			p.tendPocket(from, to, staggerSyncs)
+		}
 		awake, toSync := p.rota.Awake(to)
 		_, woke := p.rota.NextWaking(from, to)
 		was := p.state().awake
@@ -236,16 +242,27 @@ func (p *Phone) apply(byRota bool, t float64) {
 	p.mu.Lock()
 	was := p.phoneState
 	dark := p.away || p.faults[scenario.PhoneAsleep]+p.faults[scenario.PhonePowerCut] > 0
-	p.awake = !dark && (byRota || t < p.awakeUntil)
-	frozen := !p.awake && !p.stage.Scenario.Sync.Background // a browser does not let the app finish what it has begun
+	inUse := byRota || t < p.awakeUntil
+	sleeps, _ := p.Sleep()
+	p.pocketed = p.runsQuietMode() && p.present && !dark && !inUse
+	if !p.pocketed {
+		p.disturbed = t
+	}
+	p.awake = !dark && inUse || p.pocketed && !sleeps
+	frozen := !p.awake && !p.pocketed && !p.stage.Scenario.Sync.Background // a browser does not let the app finish what it has begun
 	p.offline = dark || frozen || p.faults[scenario.PhoneOffline] > 0
 	now := p.phoneState
 	p.mu.Unlock()
 	if now.offline != was.offline {
 		p.station.SetOffline(now.offline)
 	}
-	if now.awake != was.awake {
+	if now.awake != was.awake || now.pocketed != was.pocketed {
 		p.change(func() { p.unansweredSince = math.Inf(1) })
-		p.SetAwake(now.awake)
+	}
+	if running := now.awake || now.pocketed; running != (was.awake || was.pocketed) {
+		p.SetAwake(running)
+	}
+	if p.runsQuietMode() {
+		p.SetDevice(quiet.Device{InUse: inUse, Offline: now.offline})
 	}
 }
