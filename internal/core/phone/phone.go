@@ -166,6 +166,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.loadAnchored()
 	p.carried = carry.Open(st)
 	p.charts = openCharts(st)
 	p.remnants = openRemnants(st)

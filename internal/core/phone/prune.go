@@ -27,6 +27,8 @@ type pruning struct {
 	overfull bool  // the last try left the runs larger than their room
 	toldFree int64 // the room for copies that the server was last told of
 
+	anchored event.Spans // the positions whose index no server relies on
+
 	dutyWeight    int64
 	dutyWeighed   bool   // the duty has not changed since it was weighed
 	dutyWeighedAt uint64 // the run store's version then
@@ -164,13 +166,14 @@ func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 	}
 	stamped := p.outbox.stamped()
 	known := p.runStore.Holdings().Index
+	reliedOn := p.reliedOn(items)
 	for _, it := range items {
 		if p.runStore.Bytes() <= room {
 			return
 		}
 		parts := keep
-		if stamped.Overlaps(it.Span) || endsItsTerm(it, known) {
-			parts |= run.Index // it is a receipt, or the proof of how far a term went
+		if stamped.Overlaps(it.Span) || endsItsTerm(it, known) || reliedOn[it] {
+			parts |= run.Index // it is a receipt, the proof of how far a term went, or all that names a write
 		}
 		p.shrink(it, parts)
 		if duty && !slices.Contains(p.runStore.Suspended(), it) { // one that could not be read is still there

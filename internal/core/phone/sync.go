@@ -129,6 +129,10 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	if p.mirror == nil {
 		p.saveState()
 	}
+	if p.mirror == nil && len(m.Anchored) > 0 {
+		p.noteAnchored(m.Anchored)
+		p.saveAnchored()
+	}
 	// Either clock may be far ahead, so age is judged by the earlier.
 	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
 	p.scrub()
@@ -154,6 +158,7 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 		p.link.ack = &wire.Ack{}
 	}
 	p.link.ackDue = p.link.ackDue || !m.AckLater
+	p.noteAnchored(m.Anchored)
 	ack := p.link.ack
 	runs := slices.Clip(m.Runs)
 	for _, outline := range m.Outlines {

@@ -92,7 +92,7 @@ func (r *Replicator) copies(send func(c *clients.Session, lacked event.Spans) ev
 // sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
 // A phone is sent only about so many bytes of them, and a mirror all. It returns what it sent.
 func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane delivery.Lane, set event.Spans, room int64, phonesFull bool) event.Spans {
-	like := wire.Runs{Keep: c.Client.Mirror == nil}
+	like := wire.Runs{Keep: c.Client.Mirror == nil, Anchored: r.anchoredFromStart()}
 	var from []delivery.Source
 	largest := int64(largePage)
 	if like.Keep {

@@ -66,6 +66,7 @@ func (r *Replicator) countCopies(list *shortlist, unsafe event.Spans, safeInShar
 	safe := r.history.Ledger.Held(kept).Union(safeInShares(unsafe))
 	if len(safe) > 0 {
 		r.unsafe = r.unsafe.Minus(safe)
+		r.anchor(safe)
 		r.resent = r.resent.Minus(safe)
 		r.backlog = r.backlog.Minus(safe)
 	}

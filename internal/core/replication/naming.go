@@ -189,13 +189,14 @@ func (r *Replicator) ForgetSources() { clear(r.naming.sentIndexes) }
 
 func (r *Replicator) sendIndex(c *clients.Session, set event.Spans) event.Spans {
 	set = set.Union(r.indexOwed(c, set))
-	r.lanes.Add(c, delivery.Prompt, delivery.Runs(wire.Runs{}, r.IndexRuns(r.naming.sentIndexes, set)...))
+	like := wire.Runs{Anchored: r.anchoredFromStart()}
+	r.lanes.Add(c, delivery.Prompt, delivery.Runs(like, r.IndexRuns(r.naming.sentIndexes, set)...))
 	r.noteIndexSent(c, set)
 	return set
 }
 
 // NamingBehind reports whether keepers are still working through so much index that more outboxes should wait.
-// Only the oldest entry shows progress: full phones go on naming live writes while they drop a backlog's index.
+// Only the oldest entry shows progress, since live writes can be named while a backlog is not.
 func (r *Replicator) NamingBehind() bool {
 	return r.naming.unnamed.Minus(r.withheld).Len() > 2*shortIndex && r.now()-r.naming.oldestSince < namingPatience
 }

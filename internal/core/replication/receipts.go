@@ -88,6 +88,7 @@ func (t *Receipts) Owes(c *clients.Session) bool { return len(t.authors.Of(c).ow
 func (t *Receipts) Declare(c *clients.Session, stamped event.Spans) {
 	t.authors.Of(c).pending = stamped
 	t.unsafe.Add(c)
+	t.replicator.anchor(stamped)
 	t.replicator.Await(stamped)
 }
 
@@ -152,7 +153,7 @@ func (t *Receipts) Send(round Round, largeSite bool) {
 		// While keepers name new entries soon enough by themselves, the author's word that it has the index can wait for
 		// its next message. That saves a turn on the air for each write.
 		keepersSuffice := atPeak || calm && r.naming.unnamed.Len() <= ManyUnnamed/2
-		like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || keepersSuffice}
+		like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || keepersSuffice, Anchored: r.anchoredFromStart()}
 		r.lanes.Add(c, delivery.Prompt, r.receipt(like, t.outlined(c, due, round.Large), earlier))
 		t.noteSent(c, due, earlier)
 		return len(a.owed) == 0

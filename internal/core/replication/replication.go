@@ -9,7 +9,8 @@
 // The invariants:
 //  1. A phone is shown a position only with the index of every earlier entry of that term that is not named, unless it
 //     has been given that already. So if the server dies, any hole below a position that some phone knows of can be
-//     named, and the next server can say which charts it may touch.
+//     named, and the next server can say which charts it may touch. A phone keeps that index, however full it is, until
+//     it is told that the entry is anchored.
 //  2. An entry is safe only when three phones that count have confirmed it, or its shares are thick. Copies that are on
 //     their way stop more from being sent, but never make an entry safe.
 //  3. No keeper is waited for long. One that is late with its oldest batch is passed over until it has caught up,
@@ -54,6 +55,7 @@ type Replicator struct {
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
 	resent     event.Spans // those of them that were here already when they were sent again, and so may have been safe before
 	backlog    event.Spans // those of them that came in bulk; their copies give way to everything that is more urgent
+	adrift     event.Spans // new entries that are not yet anchored
 	unmirrored event.Spans // new entries that mirrors have yet to be sent
 
 	indexHolders shortlist // of the unnamed entries
@@ -73,6 +75,8 @@ type keeper struct {
 	recopies event.Spans  // copies that replace lost ones
 	remnants []event.Span // the pages whose remnants it has been sent
 	batches  []batch      // the indexes and the copies of unsafe entries, by when they were sent
+
+	toldAnchored event.Spans // by its syncs
 
 	rest      time.Duration // how long it was left alone when it last declined a copy
 	fullUntil time.Duration // when that ends
@@ -105,6 +109,7 @@ func (r *Replicator) Unnamed() event.Spans { return r.naming.unnamed }
 // Committed takes entries that this server has just stamped and stored.
 func (r *Replicator) Committed(stamped event.Spans) {
 	r.unsafe = r.unsafe.Union(stamped)
+	r.adrift = r.adrift.Union(stamped)
 	r.unmirrored = r.unmirrored.Union(stamped)
 	r.naming.unnamed = r.naming.unnamed.Union(stamped)
 }
@@ -119,6 +124,7 @@ func (r *Replicator) Await(set event.Spans) {
 // the server had already may be safe on phones that are away.
 func (r *Replicator) AwaitOutside(set event.Spans) {
 	r.resent = r.resent.Union(r.history.Ledger.Held(set.Intersect(r.history.Extent).Minus(r.unsafe)))
+	r.anchor(set) // no receipt is coming, and at a full site they may never be safe
 	r.Await(set)
 }
 

@@ -169,4 +169,5 @@ func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
 func (s *Server) onAck(c *session, m *wire.Ack) {
 	s.noteRosterHeld(c, m.Roster)
 	s.writes.replicator.Acknowledged(c, m)
+	s.writes.receipts.Acknowledged(c, m)
 }

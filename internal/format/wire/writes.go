@@ -73,6 +73,8 @@ type Runs struct {
 	Keep    bool // the phone is asked to add the runs to its duty
 	// AckLater lets the acknowledgement wait for the phone's next message. A slow phone's turns are dear.
 	AckLater bool
+	// Anchored is some positions whose index the server does not rely on, so that a full phone may drop it.
+	Anchored event.Spans
 }
 
 // Ack says what the phone has just made durable.
@@ -116,4 +118,6 @@ type Synced struct {
 	More     bool     // there are more shares to send or to cut, so the phone should sync again at once
 	// Checkpoint is the server's newest, unless the client has it.
 	Checkpoint *checkpoint.Issue
+	// Anchored is as in Runs.
+	Anchored event.Spans
 }

@@ -1,0 +1,87 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// siteOfFullPhones has four phones whose duty takes all their room, so that no new write can become safe.
+func siteOfFullPhones(t *testing.T) *site {
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: 300_000}}, 4)...)
+	for s.server.Status().Unsafe == 0 {
+		s.writeScans(32)
+		s.syncAll()
+	}
+	for _, p := range s.phones {
+		p.SetBudget(p.RunStore().Bytes() * 101 / 100)
+	}
+	s.syncAll()
+	return s
+}
+
+// writeOneNote has a phone write about a patient drawn at random.
+func (s *site) writeOneNote(p *phone.Phone) event.ID {
+	patient := event.Entity{Type: "patient", Key: fmt.Sprint("P-", s.random.Uint64()%100)}
+	return must(p.Write(s.now, event.Write{Entities: []event.Entity{patient}, Kind: "note", Body: []byte(`{}`)}))
+}
+
+// stampWithNoReceipt has the server stamp some writes of a phone, and cuts the phone off before the receipt arrives.
+func (s *site) stampWithNoReceipt(p *phone.Phone, writes int) {
+	var id event.ID
+	for range writes {
+		id = s.writeOneNote(p)
+	}
+	s.passes = func(m wire.Message) bool {
+		runs, ok := m.(*wire.Runs)
+		return !ok || len(runs.Receipt) == 0
+	}
+	for !s.server.Has(id) {
+		s.run(20 * time.Millisecond)
+	}
+	s.unplug(p)
+	s.passes = nil
+}
+
+// writeLater has a sync pass, and then gives three phones later positions, which they keep as their own receipts.
+func (s *site) writeLater() {
+	s.syncAll()
+	for i := range 30 {
+		s.writeOneNote(s.phones[1+i%3])
+		s.run(200 * time.Millisecond)
+	}
+}
+
+// Without the index, the writes would be stamped again, and their first positions would be a gap for ever.
+func TestFullPhonesKeepTheIndexOfWritesWhoseReceiptWasLost(t *testing.T) {
+	s := siteOfFullPhones(t)
+	s.stampWithNoReceipt(s.phones[0], 100)
+	s.writeLater()
+	written := s.server.Status().Events
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Minute)
+	if st := s.expect(server.Whole, written); st.Positions != written {
+		t.Errorf("%d writes have %d positions", written, st.Positions)
+	}
+}
+
+func TestFullPhonesDropAnIndexOnceItsAuthorHasTheReceipt(t *testing.T) {
+	s := siteOfFullPhones(t)
+	s.stampWithNoReceipt(s.phones[0], 100)
+	last := event.Position{Term: s.server.Term(), Seq: uint32(s.server.Status().Positions)}
+	s.run(time.Second)
+	s.connect(s.phones[0])
+	s.writeLater()
+	for _, p := range s.phones[1:] {
+		if p.RunStore().Holdings().Index.Has(last) {
+			t.Error("a full phone still has an index that nobody relies on")
+		}
+	}
+}
