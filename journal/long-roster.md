@@ -35,7 +35,7 @@ The server now asks for about 256 records at a time, in whole terms, and asks ag
 The wait before it asks another phone doubles, twice at most, with each phone that has yet to answer.
 
 Our first version only restarted the 1.5 s for which a server listens, at each batch. In the next drill a batch took longer than that. The server opened its term on part of the roster, and for about a second
-said `caught-up` with no events, since everyone whom it knew of had retired. The drill's judge did not notice; we saw it in the log. The first term now waits up to 20 s for the rest, or until a phone is admitted.
+said `caught-up` with no events, since everyone whom it knew of had retired. The drill's judge did not notice; we saw it in the log. It had no rule for `caught-up`, and saw only the answers to its own questions. It now has a rule, and is told of every change (`TestAFalseCaughtUpIsCaughtHoweverBriefItIs`). The first term now waits up to 20 s for the rest, or until a phone is admitted.
 `TestALongRosterComesInSmallBatchesAndTheFirstTermWaitsForThemAll` has both. If every phone goes away for longer than that in mid-roster, the server is like one that started on an old disk.
 
 The size itself is not fixed. Each retirement lists every earlier term as trusted, so the roster grows as retirements times terms. Listing only the terms since the phone's enrolment would make that linear.

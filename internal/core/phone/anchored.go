@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
@@ -23,7 +24,10 @@ func (p *Phone) loadAnchored() { _ = pack.Load(p.store, anchoredKey, &p.pruning.
 // noteAnchored takes a server's word that some entries are anchored.
 func (p *Phone) noteAnchored(set event.Spans) { p.pruning.anchored = p.pruning.anchored.Union(set) }
 
-func (p *Phone) saveAnchored() { p.store.Put(anchoredKey, pack.Record(p.pruning.anchored)) }
+func (p *Phone) onAnchored(m *wire.Anchored) {
+	p.noteAnchored(m.Positions)
+	p.store.Put(anchoredKey, pack.Record(p.pruning.anchored))
+}
 
 // reliedOn picks out those of some items whose index must stay.
 func (p *Phone) reliedOn(items []runstore.Item) map[runstore.Item]bool {

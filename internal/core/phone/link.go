@@ -324,6 +324,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onAskSample(m)
 	case *wire.SetClock:
 		p.onSetClock(now, m)
+	case *wire.Anchored:
+		p.onAnchored(m)
 	case *wire.Synced:
 		p.onSynced(now, m)
 	case *wire.Chart:

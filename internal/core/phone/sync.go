@@ -129,10 +129,6 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	if p.mirror == nil {
 		p.saveState()
 	}
-	if p.mirror == nil && len(m.Anchored) > 0 {
-		p.noteAnchored(m.Anchored)
-		p.saveAnchored()
-	}
 	// Either clock may be far ahead, so age is judged by the earlier.
 	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
 	p.scrub()

@@ -98,6 +98,7 @@ type Server struct {
 	epoch     int           // counts reloads; a job from an earlier one is dropped
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
+	watcher     func(Standing, func() int) // see WatchStanding
 	memory
 }
 

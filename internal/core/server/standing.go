@@ -54,7 +54,7 @@ func (s *Server) stateNow() State {
 		return state
 	}
 	roll := s.rollCall()
-	return Standing{State: report.Best(roll), Stale: roll.Stale}.Now()
+	return s.shown(Standing{State: report.Best(roll), Stale: roll.Stale, Unheard: roll.Unheard}).Now()
 }
 
 // unheardBefore gives Standing.UnheardBefore, for phones and for the server's own readers alike.
@@ -67,12 +67,25 @@ func (s *Server) unheardBefore(roll rollcall.Result) int64 {
 
 func (s *Server) standing() Standing {
 	roll := s.rollCall()
-	return report.StandingOf(s.history, report.Evidence{
+	return s.shown(report.StandingOf(s.history, report.Evidence{
 		Roll:          roll,
 		UnheardBefore: s.unheardBefore(roll),
 		Shortfall:     s.shortfall(),
 		Voided:        s.rebuild.salvager.Voided().Len(),
 		Review:        slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
 		HeldBack:      s.holdingBack(),
-	})
+	}))
+}
+
+// WatchStanding is for a harness. It has a function see every standing that vouches for the history, whoever asked for it,
+// with a way to count the events that the server then holds. The function sees most other standings too.
+func (s *Server) WatchStanding(watcher func(standing Standing, events func() int)) {
+	s.watcher = watcher
+}
+
+func (s *Server) shown(standing Standing) Standing {
+	if s.watcher != nil {
+		s.watcher(standing, func() int { return s.ledger.View().Events() })
+	}
+	return standing
 }

@@ -60,6 +60,7 @@ func init() {
 		register[Hello], register[Challenge], register[Proof], register[Refusal], register[AskRoster], register[Roster],
 		register[Welcome], register[Report], register[Ping], register[Submit], register[Waiting], register[SetAside],
 		register[Runs], register[Ack], register[Safe], register[Ask], register[AskOutbox], register[Read],
+		register[Anchored],
 		register[Chunk], register[Got], register[Plan], register[Synced], register[AskChart], register[Chart],
 		register[AskSymbols], register[Symbols],
 	} {

@@ -118,6 +118,12 @@ type Synced struct {
 	More     bool     // there are more shares to send or to cut, so the phone should sync again at once
 	// Checkpoint is the server's newest, unless the client has it.
 	Checkpoint *checkpoint.Issue
-	// Anchored is as in Runs.
-	Anchored event.Spans
 }
+
+// Anchored tells a phone, in a sync, of more positions whose index the server does not rely on.
+type Anchored struct {
+	_         struct{} `cbor:",toarray"`
+	Positions event.Spans
+}
+
+func (*Anchored) kind() byte { return 200 }

@@ -14,6 +14,7 @@ type Ending struct {
 	Custody    bool
 	Silent     []int // enrolled phones that were never in contact with the last server
 	WrittenOff []int
+	Founders   []int        // phones that no step enrols, so that every roster lists them
 	Durable    []event.Term // terms that were stamped on a disk that the last server still has
 
 	Checkpoints []CheckpointClaim // the last word of each server that found one
@@ -73,6 +74,7 @@ func (r *Record) Judge(end Ending) (Verdict, error) {
 	t.checkLosses()
 	t.checkGaps()
 	t.checkStanding()
+	t.checkCaughtUp(r.caughtUps)
 	t.checkCheckpoints()
 	t.checkAbsences()
 	return t.Verdict, nil

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/model/event"
 )
 
@@ -81,6 +82,10 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"whole, with a gap hidden", "false", func(s *site) { s.honestGap(5); s.Gaps, s.Status = nil, Status{State: whole} }},
 		{"whole, with a phone unheard", "false", func(s *site) { s.Silent = []int{2} }},
 		{"whole too soon", "false", func(s *site) { s.Claimed(s.Mark(), Status{State: whole, Events: 11}) }},
+		{"caught up on part of the roster", "false", func(s *site) { s.Claimed(s.Mark(), Status{State: caughtUp}) }},
+		{"caught up short of a heard phone's receipt", "false", func(s *site) {
+			s.Claimed(s.Mark(), Status{State: caughtUp, Events: 10, Unheard: []string{scenario.PhoneName(3)}})
+		}},
 		{"caught up in the run, with gaps", "false", func(s *site) { s.Claimed(0, Status{State: caughtUp, Missing: 1}) }},
 		{"an unheard phone is not named", "false", func(s *site) { s.Silent, s.Status.State = []int{2}, caughtUp }},
 		{"more events are counted than held", "false", func(s *site) { s.Status.Events = 13 }},
@@ -137,6 +142,9 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"an absent entry is counted":        func(s *site) { s.absentEntry(5, 1) },
 		"a gap is listed":                   func(s *site) { s.honestGap(5) },
 		"a gap with no index has no entity": func(s *site) { s.honestGap(5); s.Disks[0].Index, s.Gaps[0].Entities = nil, nil },
+		"only an unheard phone knows of the last write": func(s *site) {
+			s.Claimed(s.Mark(), Status{State: caughtUp, Events: 11, Unheard: []string{scenario.PhoneName(3)}})
+		},
 		"three losses take a safe write": func(s *site) {
 			s.honestGap(5)
 			s.Custody, s.Disks = true, s.Disks[:1]

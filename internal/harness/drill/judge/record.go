@@ -15,8 +15,9 @@ import (
 
 // A Record is what happened in a drill, as seen from the phones. It is safe for concurrent use.
 type Record struct {
-	mu     sync.Mutex
-	closed bool // no more writes are taken to be copied or safe
+	mu        sync.Mutex
+	closed    bool // no more writes are taken to be copied or safe
+	caughtUps []caughtUpClaim
 	facts
 }
 
@@ -48,6 +49,7 @@ type write struct {
 	SafeAt              Mark  // when it was first told safe
 	Carrier             carrier
 	Local, Copied, Safe bool
+	Moved               bool // it has been told more than one position
 }
 
 type phone struct {
@@ -112,6 +114,7 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 	if p.Seq == 0 {
 		return
 	}
+	w.Moved = w.Moved || w.Receipt != 0 && w.Position != p
 	w.Position = p
 	if w.Receipt == 0 {
 		r.Moments++

@@ -44,7 +44,7 @@ func newSite(n int) *site {
 	for phone := range phones {
 		s.Disks = append(s.Disks, Disk{Phone: phone, Reachable: true, Holding: pool.Holding{Enrolment: event.PhoneID(100 + phone), Bodies: event.Spans{span(first, 1, n)}}})
 	}
-	s.Custody, s.Status.State = true, whole
+	s.Custody, s.Status.State, s.Founders = true, whole, []int{0, 1, 2, 3}
 	return s
 }
 

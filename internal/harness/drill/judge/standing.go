@@ -26,7 +26,7 @@ func (r *Record) Mark() Mark {
 }
 
 // Claimed records a status that was given during the run, by a server that started at since. It catches a server
-// that says whole too soon, and is right by the end.
+// that says whole or caught-up too soon, and is right by the end.
 func (r *Record) Claimed(since Mark, s Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -35,6 +35,9 @@ func (r *Record) Claimed(since Mark, s Status) {
 	}
 	if fewest, ok := r.Wholes[since]; s.State == whole && (!ok || s.Events < fewest) {
 		r.Wholes[since] = s.Events
+	}
+	if s.State == caughtUp {
+		r.caughtUps = append(r.caughtUps, caughtUpClaim{since: since, events: s.Events, unheard: slices.Sorted(slices.Values(s.Unheard))})
 	}
 }
 

@@ -24,6 +24,9 @@ import (
 // answerWithin bounds the wait for a line from the server. Opening a very large folder on a busy machine is slow.
 const answerWithin = 2 * time.Minute
 
+// longestLine has room for a standing that names every phone of a large site as unheard.
+const longestLine = 16 << 20
+
 // Config says how to run a server.
 type Config struct {
 	Program string // the lifeboat binary
@@ -36,6 +39,7 @@ type Config struct {
 	Cores   int
 	Log     string // the file that its standard error is added to
 	Rig     rig.Settings
+	Claimed func(rig.Claim) // if set, is told of every change in the server's standing
 }
 
 // A Machine is a running server process.
@@ -111,13 +115,21 @@ func (m *Machine) spawn(cfg Config) error {
 	}
 	m.process = cmd.Process
 	m.orders = in
-	go m.watch(cmd, out)
+	go m.watch(cmd, out, cfg.Claimed)
 	return nil
 }
 
-func (m *Machine) watch(cmd *exec.Cmd, out io.Reader) {
+func (m *Machine) watch(cmd *exec.Cmd, out io.Reader, claimed func(rig.Claim)) {
 	defer close(m.exited)
-	for lines := bufio.NewScanner(out); lines.Scan(); {
+	lines := bufio.NewScanner(out)
+	lines.Buffer(nil, longestLine)
+	for lines.Scan() {
+		if report, ok := strings.CutPrefix(lines.Text(), rig.StandingReport); ok && claimed != nil {
+			var claim rig.Claim
+			if json.Unmarshal([]byte(report), &claim) == nil { // a kill can cut the last line short
+				claimed(claim)
+			}
+		}
 		if report, ok := strings.CutPrefix(lines.Text(), rig.LoopReport); ok {
 			used, _ := time.ParseDuration(report) // the rig wrote it
 			m.loop.Store(int64(used))

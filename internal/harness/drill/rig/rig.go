@@ -77,7 +77,10 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	cfg.Server.SyncPeriod = s.SyncPeriod
 	cfg.Server.NoCustody = s.NoCustody
 	cfg.Server.PageSize = s.PageSize
-	cfg.Opened = func(leader *server.Server) { leader.SetHasty(s.Hasty) }
+	cfg.Opened = func(leader *server.Server) {
+		leader.SetHasty(s.Hasty)
+		leader.WatchStanding((&standingLog{out: out}).note)
+	}
 	cfg.Turn = (&loopMeter{out: out}).turn
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {

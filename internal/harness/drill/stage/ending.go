@@ -104,6 +104,9 @@ func (s *Stage) Ending(ctx context.Context, last *Server) (judge.Ending, error) 
 		if state.writtenOff {
 			ending.WrittenOff = append(ending.WrittenOff, p.N)
 		}
+		if _, late := s.Scenario.JoinsAt(p.N); !late {
+			ending.Founders = append(ending.Founders, p.N)
+		}
 		if !state.present {
 			continue
 		}

@@ -88,6 +88,7 @@ func (s *Stage) launch(server *Server, withKit bool) error {
 		cfg.Kit = s.Site.Kit()
 	}
 	server.mark = s.Site.Book.Judge.Mark()
+	cfg.Claimed = func(claim rig.Claim) { s.Site.Book.Judge.Claimed(server.mark, judge.Status(claim)) }
 	server.startS = s.Clock.T()
 	if server.Gauge != nil {
 		server.Gauge.Begin(gauge.Reading{T: server.startS, Air: s.Traffic(), Skipped: s.Clock.Skipped()})

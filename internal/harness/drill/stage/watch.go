@@ -59,7 +59,6 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	if c.Checkpoint != nil {
 		r.Verdict = c.Checkpoint.Verdict
 	}
-	s.Site.Book.Judge.Claimed(server.mark, judge.Status{State: r.State, Events: c.Events, Missing: c.Missing})
 	if server.Gauge != nil && server.Gauge.Observe(r) && !r.Spare {
 		s.Say("t=%.1f  server %s has all that the awake phones held", r.T, server.Name)
 		s.chores.Go(func() {
