@@ -68,8 +68,8 @@ func init() {
 	}
 }
 
-// Encode gives one byte for the message's kind, then its fields as a CBOR array.
-func Encode(m Message) []byte { return append([]byte{m.kind()}, pack.Encode(m)...) }
+// Encode gives one byte for the message's kind, then its fields as a CBOR array, which may be deflated.
+func Encode(m Message) []byte { return append([]byte{m.kind()}, shrink(m, pack.Encode(m))...) }
 
 // Decode reads what Encode wrote.
 func Decode(data []byte) (Message, error) {
@@ -77,7 +77,11 @@ func Decode(data []byte) (Message, error) {
 		return nil, errors.New("a message of an unknown kind")
 	}
 	m := blank[data[0]]()
-	if err := pack.Decode(data[1:], m); err != nil {
+	fields, err := expand(data[1:])
+	if err == nil {
+		err = pack.Decode(fields, m)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("a malformed %T: %w", m, err)
 	}
 	return m, nil
