@@ -15,7 +15,7 @@ import (
 )
 
 func newKitCommand() *cobra.Command {
-	return group("kit", "Test or print a copy of the site's kit", newKitCheckCommand(), newKitPrintCommand())
+	return group("kit", "Test, print or change the site's kit", newKitCheckCommand(), newKitPrintCommand(), newKitChangeCommand())
 }
 
 func newKitCheckCommand() *cobra.Command {
@@ -40,8 +40,8 @@ func newKitCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The kit is sound. It is for the site %q, code %s, made on %s.\n",
-				k.Name, kit.Code(k.Site()), time.Unix(k.Founded, 0).UTC().Format(time.DateOnly))
+			fmt.Fprintf(cmd.OutOrStdout(), "The kit is sound. It is for the site %q, code %s, %s.\n",
+				k.Name, kit.Code(k.Site()), k.Origin())
 			if copyDir == "" {
 				return nil
 			}

@@ -7,6 +7,7 @@ func newPhoneCommand() *cobra.Command {
 		newPhoneJoinCommand(),
 		newPhoneRunCommand(),
 		newPhoneAppCommand(),
+		newPhoneAgreeCommand(),
 		newPhoneHandoverCommand(),
 		newPhoneExportCommand(),
 	)

@@ -146,6 +146,9 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.
 		}
 	}()
 	for !host.Needs().Retired && wake.After(cmd.Context(), time.Second) {
+		if err := takeAgreement(cmd.Context(), o.dir, host); err != nil {
+			newLog(cmd).Error("cannot agree to the new kit", "error", err)
+		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastFlush)
 	defer cancel()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,13 +18,16 @@ func newRevokeCommand() *cobra.Command {
 func newRevokePhoneCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "phone --data DIR NAME",
-		Short: "Shut out a phone; it gets nothing more, and its new writes are held for review",
-		Args:  cobra.ExactArgs(1),
+		Use:   "phone --data DIR NAME...",
+		Short: "Shut out one or more phones; they get nothing more, and their new writes are held for review",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirmAct(cmd, c, c.Revoke(ctx, args[0]),
-					"Revoked the phone %s. What it wrote until now stays in the charts: the console lists that under Phones.", args[0])
+				done := "Revoked the phone %s. What it wrote"
+				if len(args) > 1 {
+					done = "Revoked the phones %s. What they wrote"
+				}
+				return confirmAct(cmd, c, c.Revoke(ctx, args...), done+" until now stays in the charts: the console lists that under Phones.", strings.Join(args, ", "))
 			})
 		},
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -93,21 +94,44 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	return err
 }
 
+// serve runs a server, and starts it again on the same port whenever it takes up a new kit.
 func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	cfg.Workers = tuneRuntime()
+	launch := launchOf(cmd, &cfg)
+	started := func(host *serverhost.Host) {
+		if err := folder.SaveLaunch(cfg.Dir, launch); err != nil {
+			cfg.Log.Warn("`boot install` will not know this server's flags, and must be given them", "error", err)
+		}
+		cfg.Listen = host.Address()
+		fmt.Fprintln(cmd.OutOrStdout(), host.URL())
+	}
+	for {
+		err := serveOnce(cmd.Context(), cfg, started)
+		next, again := errors.AsType[serverhost.NewKit](err)
+		if !again {
+			return err
+		}
+		cfg.Log.Info(next.Error())
+		cfg.Kit = next.Kit
+		started = func(*serverhost.Host) {}
+	}
+}
+
+func serveOnce(ctx context.Context, cfg serverhost.Config, started func(*serverhost.Host)) error {
+	var summarising sync.WaitGroup
+	defer summarising.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var index *cases.Index
 	cfg.Mount = func(host *serverhost.Host) http.Handler {
 		index = cases.NewIndex(host, host.Summaries, cfg.Log)
-		return mount(cmd.Context(), host, index, cfg.Log)
+		return mount(ctx, host, index, cfg.Log)
 	}
 	host, err := serverhost.Open(cfg)
 	if errors.Is(err, folder.ErrNoSite) {
 		return fmt.Errorf("%w: give --kit FILE to replace a lost server, or run `lifeboat init` to make a new site", err)
 	} else if err != nil {
 		return err
-	}
-	if err := folder.SaveLaunch(cfg.Dir, launchOf(cmd, &cfg)); err != nil {
-		cfg.Log.Warn("`boot install` will not know this server's flags, and must be given them", "error", err)
 	}
 	endpoint, err := control.Listen(cfg.Dir, host, index)
 	if err != nil {
@@ -117,16 +141,16 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	endpoint.ServeCharts(api.Charts(host, index, cfg.Log))
 	if err := endpoint.Publish(); err != nil {
 		cfg.Log.Error("commands such as status cannot reach this server until its disk has room", "error", err)
-		go republish(cmd.Context(), endpoint)
+		go republish(ctx, endpoint)
 	}
 	site := host.Identity()
 	cfg.Log.Info("listening", "site", site.SiteName, "code", kit.Code(site.Site), "address", host.Address(), "url", host.URL())
 	if !web.Built() {
 		cfg.Log.Warn(web.NotBuilt)
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), host.URL())
-	go index.KeepUp(cmd.Context(), summariseEvery)
-	return host.Run(cmd.Context())
+	started(host)
+	summarising.Go(func() { index.KeepUp(ctx, summariseEvery) })
+	return host.Run(ctx)
 }
 
 func republish(ctx context.Context, endpoint *control.Endpoint) {

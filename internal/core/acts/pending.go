@@ -56,6 +56,8 @@ func (d *Desk) describe(c roster.Change) string {
 		return "the end of the retirement of phone " + label(c.Revoke)
 	case c.Revoke != 0:
 		return "the revocation of phone " + label(c.Revoke)
+	case c.KitChange != nil:
+		return "the change of kit"
 	case c.RevokeServer != nil:
 		return fmt.Sprintf("the revocation of server %x", c.RevokeServer.Key[:4])
 	case c.Token != nil && c.Token.Revoked:

@@ -186,7 +186,7 @@ func (h *handshake) signedBy(key trust.Key) bool {
 func (g *Gate) CheckMirror(c *clients.Session) error {
 	h := g.handshakes.Of(c)
 	cert := h.proof.Mirror
-	if !cert.From(g.identity.Site) || g.roster.ServerRevoked(cert.Key) || !h.signedBy(cert.Key) {
+	if !cert.From(g.identity.Site) || g.roster.Shuns(*cert) || !h.signedBy(cert.Key) {
 		return errors.New("that is not a server of this site")
 	}
 	return nil

@@ -92,11 +92,11 @@ func (h *History) Extend(claimed event.Spans) { h.shown = h.shown.Union(h.extend
 // ExtendOnClaim is Extend for positions that a client says exist, and has yet to show.
 func (h *History) ExtendOnClaim(claimed event.Spans) { h.claimed = h.claimed.Union(h.extend(claimed)) }
 
-// Signed is the positions that a seal or a signature shows to exist. It leaves out one server's word on the terms of others.
-func (h *History) Signed(doubted trust.Key) event.Spans {
+// Signed is the positions that a seal or a signature shows to exist. It leaves out some servers' word on the terms of others.
+func (h *History) Signed(doubted ...trust.Key) event.Spans {
 	signed := h.shown
 	for key, claimed := range h.hearsay {
-		if key != doubted {
+		if !slices.Contains(doubted, key) {
 			signed = signed.Union(claimed)
 		}
 	}

@@ -18,7 +18,7 @@ const retryAfter = 5 * time.Second
 type Keys struct {
 	Site     trust.Key
 	Authors  map[event.PhoneID]trust.Key // those that are on the roster
-	Handover *ecdh.PrivateKey
+	Handover []*ecdh.PrivateKey
 }
 
 // Open unlocks a stretch, and checks that its author signed it. It may run on any goroutine.
@@ -27,7 +27,7 @@ func (k Keys) Open(s stretch.Stretch) (stretch.Chain, error) {
 	if !known {
 		return stretch.Chain{}, stretch.ErrForged
 	}
-	s, err := s.Unlock(k.Handover)
+	s, err := s.Unlock(k.Handover...)
 	if err != nil {
 		return stretch.Chain{}, err
 	}

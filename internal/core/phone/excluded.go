@@ -21,6 +21,7 @@ const (
 
 func (p *Phone) mergeRoster(pieces []roster.Piece) error {
 	err := p.roster.Merge(pieces)
+	p.followKit()
 	p.withholdExcluded()
 	return err
 }

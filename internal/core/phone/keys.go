@@ -43,7 +43,7 @@ func (p *Phone) onAskKey(m *wire.AskKey) error {
 	if keys == nil || keys.Secret == (unlock.Secret{}) {
 		return errNoKeys
 	}
-	answer, err := keys.Secret.Answer(m.Request, p.id.Site, p.roster.ServerRevoked, p.cfg.Random)
+	answer, err := keys.Secret.Answer(m.Request, p.id.Site, p.refuses, p.cfg.Random)
 	switch {
 	case errors.Is(err, unlock.ErrRevoked):
 		return errServerRevoked

@@ -6,7 +6,7 @@ import "lifeboat/internal/format/roster"
 // If they revoke that server, the link to it ends.
 func (p *Phone) LearnRoster(pieces []roster.Piece) error {
 	err := p.mergeRoster(pieces)
-	if l := p.link; l != nil && l.server != nil && p.roster.ServerRevoked(*l.server) {
+	if l := p.link; l != nil && l.server != nil && p.refuses(*l.server) {
 		p.hangUp(errServerRevoked)
 	}
 	return err

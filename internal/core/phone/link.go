@@ -19,13 +19,13 @@ import (
 // Talking to it tells it of the higher term, so it would open one above that and unseat a leader that is working.
 const loyalty = 8 * time.Second
 
-var errServerRevoked = errors.New("that server has been revoked")
+var errServerRevoked = errors.New("that server has been revoked, or was made with a kit that has been replaced")
 
 // link is the state of one connection.
 type link struct {
 	hello    *wire.Hello
 	binding  []byte
-	server   *trust.Key // set once the server has proved itself
+	server   *trust.Cert // set once the server has proved itself
 	welcomed bool
 	revoked  bool
 	term     event.Term
@@ -59,6 +59,7 @@ type link struct {
 	carriedKeys  []stretch.Key      // of the locked ones, as the server has opened them
 	listening    wire.Listening     // as it was last sent
 	timingBegan  time.Duration      // when the first of a pair of wire.Timing came
+	kitTold      kitStance
 	syncing      bool
 	asking       asking
 	echo         echo
@@ -163,12 +164,12 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	case !m.Cert.Key.Signed(trust.ForServerProof, transcript, m.Signature):
 		return fmt.Errorf("%w: it names this site, but its proof is not for this connection; something in between, such as a proxy, "+
 			"is ending TLS, and must instead pass the connection through untouched", ErrRefused)
-	case p.roster.ServerRevoked(m.Cert.Key):
+	case p.refuses(m.Cert):
 		return errServerRevoked
 	case p.mirror == nil && m.Term != 0 && m.Term < p.roster.Highest() && p.fenceHeard >= 0 && now.Mono-p.fenceHeard < loyalty:
 		return errors.New("that server is behind the one that was just heard")
 	}
-	l.server = &m.Cert.Key
+	l.server = &m.Cert
 	l.serversTerm = m.Term
 	l.lag = now.Mono - l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
@@ -186,6 +187,9 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 
 // onWelcome is the fence: the term goes into the roster, which is durable before the report leaves.
 func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
+	if p.id.Token != nil && m.Term != 0 {
+		p.roster.TrustKit(p.link.server.Lineage)
+	}
 	if err := p.mergeRoster(m.Pieces); err != nil {
 		return err
 	}
@@ -199,7 +203,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	if l.outranked(m.Term) {
 		m.Term = 0
 	}
-	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != *l.server) {
+	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != l.server.Key) {
 		return errors.New("the server's term is not the highest")
 	}
 	if p.id.Token != nil && m.Term != 0 && p.self().Line != 0 {

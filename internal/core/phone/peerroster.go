@@ -20,7 +20,7 @@ func (m meshed) MergeRoster(pieces []roster.Piece) error {
 	gained := p.roster.Vector().Minus(before)
 	switch l := p.link; {
 	case l == nil || l.server == nil || len(gained) == 0:
-	case p.roster.ServerRevoked(*l.server):
+	case p.refuses(*l.server):
 		p.hangUp(errServerRevoked)
 	default:
 		l.fromPeers = l.fromPeers.Union(gained)

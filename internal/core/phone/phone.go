@@ -21,6 +21,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store"
 )
@@ -103,6 +104,9 @@ type Phone struct {
 	begun       begun      // of earlier connections
 	sentTo      string     // where a spare last said that the leader is
 
+	agreed        *trust.KitCode // see KitAgreed
+	acquaintances *acquaintances // nil until the first note is made
+
 	siteClock  siteClock
 	clockWatch clockWatch
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
@@ -140,6 +144,8 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 	p, err := open(st, cfg, identity{Site: server.Site, Secret: server.Secret})
 	if err == nil {
 		p.mirror = &server.Cert
+		p.roster.TrustKit(server.Cert.Lineage)
+		p.withholdExcluded()
 	}
 	return p, err
 }
@@ -184,6 +190,8 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.sweep = newSweep(p.shares)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
+	_ = pack.Load(st, agreedKey, &p.agreed)               // most phones have none
+	_ = pack.Load(st, acquaintancesKey, &p.acquaintances) // if they are lost, the phone starts afresh
 	p.startBoot(next.Boot)
 	if cfg.CopiedWhileRunning {
 		p.disownLastBoot()
@@ -234,6 +242,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 	p.keepToBudget(now)
 	p.purge(now)
 	p.watchClock(now)
+	p.tendAcquaintances(now)
 	if l := p.link; l != nil && l.welcomed {
 		if l.ackDue {
 			p.acknowledge()
@@ -243,6 +252,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.report(now)
 		p.reportListening()
 		p.askForNews(now)
+		p.reportKit()
 		p.submit(now)
 		if len(p.out.Send) > 0 {
 			p.acknowledge()

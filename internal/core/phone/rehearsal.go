@@ -82,7 +82,7 @@ func (p *Phone) onRelay(now clock.Now, data []byte) {
 		m, err := wire.Decode(data)
 		switch m := m.(type) {
 		case *wire.Challenge:
-			if m.Cert.Key != server || m.Term != 0 {
+			if m.Cert != server || m.Term != 0 {
 				return errors.New("that is no rehearsal of this server's")
 			}
 			return p.handshake(now, m)

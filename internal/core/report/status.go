@@ -38,6 +38,8 @@ type Status struct {
 	WaitingForPhones int `json:"waiting_for_phones"`
 	// RollCall is set while the state is rebuilding only because too few phones have been heard.
 	RollCall *rollcall.Wait `json:"roll_call,omitempty"`
+	// Kit is set once the site has changed its kit, or begun to.
+	Kit *KitStatus `json:"kit,omitempty"`
 	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
 	Pending []string `json:"pending"`
 	// UncheckedBodies counts the bodies that this server has put back on their authors' word, since it started.

@@ -24,8 +24,8 @@ var ErrExcluded = errors.New("a server's revocation excludes it")
 
 // publishHandoverKey is for the start of a term, so that the key reaches phones with their welcome.
 func (s *Server) publishHandoverKey() {
-	if s.cfg.HandoverKey != nil && s.roster.Setting(roster.SettingHandoverKey) == "" {
-		key := roster.Setting{Name: roster.SettingHandoverKey, Value: hex.EncodeToString(s.cfg.HandoverKey.PublicKey().Bytes()), Default: true}
+	if keys := s.cfg.HandoverKeys; len(keys) > 0 && s.roster.Setting(roster.SettingHandoverKey) == "" {
+		key := roster.Setting{Name: roster.SettingHandoverKey, Value: hex.EncodeToString(keys[len(keys)-1].PublicKey().Bytes()), Default: true}
 		_ = s.terms.Record(roster.Change{Set: &key}) // the term is open, so it cannot fail
 	}
 }

@@ -1,31 +1,59 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
 
-// Revoke shuts a phone out for good. It may still hand over sealed history, and its writes are held for review.
-// Any unused slip in its name dies with it.
-func (s *Server) Revoke(name string) error {
-	cancelled, err := s.cancelSlips(name)
-	if err != nil {
+// Revoke shuts some phones out for good. They may still hand over sealed history, and their writes are held for review.
+// Any unused slip in one of their names dies too. If any name is unknown, nothing is changed.
+func (s *Server) Revoke(names ...string) error {
+	if err := s.checkRevocable(names); err != nil {
 		return err
 	}
-	m, err := s.members.desk.Named(name)
-	if err != nil && cancelled > 0 {
-		return s.cancelOthersSlips(name) // no phone had joined yet
+	var phones []event.PhoneID
+	for _, name := range names {
+		_, err := s.cancelSlips(name)
+		if m, unknown := s.members.desk.Named(name); unknown != nil || m.Revoked && !m.Held {
+			err = cmp.Or(err, s.cancelOthersSlips(name)) // no new revocation will end those
+		} else if !slices.Contains(phones, m.Phone) {
+			phones = append(phones, m.Phone)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	defer s.spreadRoster() // once, so that each remaining phone is sent one message and not one for each revocation
+	for _, phone := range phones {
+		if err := s.terms.Record(s.revocationOf(phone)); err != nil {
+			return err
+		}
 	}
-	if m.Revoked && !m.Held {
-		return s.cancelOthersSlips(name)
+	return nil
+}
+
+// checkRevocable fails unless each name is a phone's, or that of an unused slip.
+func (s *Server) checkRevocable(names []string) error {
+	slips, err := s.Slips()
+	if len(names) == 0 {
+		return errors.New("name the phones to revoke")
 	}
-	return s.announce(s.revocationOf(m.Phone))
+	for _, name := range names {
+		if !slices.ContainsFunc(slips, func(slip Slip) bool { return slip.Name == name }) {
+			_, unknown := s.members.desk.Named(name)
+			err = cmp.Or(err, unknown)
+		}
+	}
+	if err != nil && len(names) > 1 {
+		return fmt.Errorf("%w, so none was revoked", err)
+	}
+	return err
 }
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {

@@ -14,14 +14,14 @@ import (
 func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 	s.Commit() // so that all that is stamped stays valid
 	switch {
-	case root.Key() != s.cfg.Identity.Site:
-		return errors.New("that kit belongs to another site")
+	case root.Key() != s.roster.Kit().Kit(s.cfg.Identity.Site):
+		return errors.New("that kit belongs to another site, or is not in force; if a change of kit is unfinished, finish it first")
 	case key == s.cfg.Identity.Cert.Key:
 		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
 	case s.roster.ServerRevoked(key):
 		return nil // revocations are united, so another would make valid whatever a thief has got onto the roster since
 	case s.rebuilding():
-		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
+		return ErrRebuilding
 	}
 	s.announceLostEnds() // the revocation may make them void
 	held := s.heldSoFar()
@@ -39,12 +39,12 @@ func (s *Server) heldSoFar() event.Spans {
 
 // borneOut is the extent, less what rests on one phone's word, or on a server's about the terms of others. That server
 // could stamp such positions after its revocation, and be believed. If they are real, their events come to review.
-func (s *Server) borneOut(server trust.Key) event.Spans {
+func (s *Server) borneOut(servers ...trust.Key) event.Spans {
 	var claims []event.Spans
 	for _, h := range s.clients.All {
 		if !h.Member.Revoked && h.Mirror == nil && h.Member.Line == h.Member.Phone {
 			claims = append(claims, h.Holdings.Index.Union(h.Shares.Spans()).Union(h.Outbox).FromStart())
 		}
 	}
-	return s.history.Signed(server).Union(custody.LayersOf(claims, 2).Top()).Intersect(s.history.Extent)
+	return s.history.Signed(servers...).Union(custody.LayersOf(claims, 2).Top()).Intersect(s.history.Extent)
 }

@@ -49,8 +49,9 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
-	// HandoverKey opens what phones lock for the site's servers. Its public half goes on a roster that has none.
-	HandoverKey *ecdh.PrivateKey
+	// HandoverKeys open what phones lock for the site's servers. The first is that of this server's kit, and the rest are
+	// earlier kits'. The public half of the last goes on a roster that has none.
+	HandoverKeys []*ecdh.PrivateKey
 	// Dealer makes the keys with which phones unlock servers, and lock their rescue files.
 	Dealer    *unlock.Dealer
 	Rehearsal *Rehearsal // set only for the blank server of one
@@ -119,6 +120,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	s.clock = sitetime.NewClock(now, cfg.Identity.Founded)
 	s.now = &s.clock.Now
 	members := roster.Load(st, cfg.Identity.Site)
+	members.TrustKit(cfg.Identity.Cert.Lineage)
 	runs := runstore.Open(st)
 	s.checkpoints = checkpoints.Open(st, cfg.Identity, cfg.DirectoryKey, cfg.SyncPeriod)
 	s.load(members, runs)

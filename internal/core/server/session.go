@@ -128,6 +128,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		c.Peer.Begun(s.now.Mono, m)
 	case *wire.Sample:
 		start(s, s.upkeep.shares.CheckSample(c, m))
+	case *wire.KitWord:
+		s.onKitWord(c, m)
 	case *wire.NoRoom:
 		s.onNoRoom(c)
 	case *wire.Erased:

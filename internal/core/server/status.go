@@ -29,6 +29,7 @@ func (s *Server) Status() Status {
 		WaitingForPhones: s.rebuild.planner.Shortfall(),
 		RollCall:         s.rollCallWait(),
 		Checkpoint:       s.checkpoints.Standing(),
+		Kit:              s.KitStatus(),
 		Pending:          s.Pending(),
 		UncheckedBodies:  s.rebuild.filler.Unchecked(),
 		KeyClashes:       s.writes.sequencer.KeyClashes(),

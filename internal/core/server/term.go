@@ -156,11 +156,16 @@ func (s *Server) announce(change roster.Change) error {
 	if err := s.terms.Record(change); err != nil {
 		return err
 	}
+	s.spreadRoster()
+	return nil
+}
+
+// spreadRoster applies what has just been recorded, and sends it to every phone.
+func (s *Server) spreadRoster() {
 	s.rosterChanged()
 	for _, c := range s.clients.Seated() {
 		s.shareRoster(c)
 	}
-	return nil
 }
 
 // AddAddress tells phones of another place where a server may be found.

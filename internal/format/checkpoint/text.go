@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 )
 
 const heading = "lifeboat checkpoint 1"
@@ -29,7 +30,7 @@ func (c Checkpoint) statement() []byte {
 	}
 	text = fmt.Appendf(text, "fingerprint %s\n", c.Fingerprint)
 	text = fmt.Appendf(text, "number %s\n", event.Position{Term: c.Name.Term, Seq: c.Name.Serial})
-	return fmt.Appendf(text, "site %x\nserver %x\ncertificate %x\n", c.Site, c.Server.Key, c.Server.Signature)
+	return fmt.Appendf(text, "site %x\nserver %x\ncertificate %x\n", c.Site, c.Server.Key, c.Server.Proof())
 }
 
 // Text is the checkpoint as people keep it.
@@ -86,7 +87,9 @@ func (c *Checkpoint) set(field, value string) (err error) {
 	case "server":
 		err = setBytes(c.Server.Key[:], value)
 	case "certificate":
-		err = setBytes(c.Server.Signature[:], value)
+		proof := make([]byte, max(len(c.Server.Signature), len(value)/2))
+		err = setBytes(proof, value)
+		c.Server = trust.CertOf(c.Server.Key[:], proof)
 	case "signature":
 		err = setBytes(c.Signature[:], value)
 	default:

@@ -33,6 +33,8 @@ type Change struct {
 	Standby  *Standby      `cbor:"27,keyasint,omitempty"`
 	Close    *Closing      `cbor:"50,keyasint,omitempty"`
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
+	// KitChange replaces the site's kit. Stamped goes with it, as with a RevokeServer.
+	KitChange *KitChange `cbor:"213,keyasint,omitempty"`
 	// Former gives the first wards of another site's phones, whose events have been imported.
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// FormerCopied names those of another site's phones that were on more than one device.

@@ -7,11 +7,11 @@
 // Its invariants:
 //  1. A log has one writer and only grows. So two copies merge by taking the longer of each log, and servers need no
 //     agreement among themselves, even if two of them lead at once.
-//  2. The state depends only on the records that are held. A record that comes late into an earlier term has the whole
-//     roster folded again.
-//  3. A piece from outside is taken only under the signature of its term's server, whose certificate the kit signed.
+//  2. The state depends only on the records that are held, and on which kit the holder trusts (kits.go). A record that comes
+//     late into an earlier term has the whole roster folded again.
+//  3. A piece from outside is taken only under the signature of its term's server, whose certificate a kit of the site signed.
 //     Phones carry the roster, and must not be able to add to it.
-//  4. A server's revocation is signed by the kit, and applies before all else. It voids whatever that server wrote
+//  4. A server's revocation is signed by the kit in force, and applies before all else. It voids whatever that server wrote
 //     beyond what the revocation lists, since a thief could have written that. A void act gives nobody a right,
 //     and gives none back (void.go).
 //  5. A term's opening names the records that its server held (lineage.go). A roster that has lost part of its past

@@ -23,8 +23,9 @@ type Founding struct {
 type lineage struct {
 	founded  bool
 	small    bool
-	cited    Vector // by links
-	excused  Vector // by the operator
+	begun    event.Position // the first record that says either
+	cited    Vector         // by links
+	excused  Vector         // by the operator
 	unheard  map[event.Term][]event.Term
 	unlinked event.Spans // every position of the terms that were opened before links existed
 }
@@ -34,6 +35,9 @@ func (l *lineage) apply(at event.Position, c Change) {
 		l.cited = l.cited.Union(c.Follows.Records.FromStart())
 	} else if c.Open != nil {
 		l.unlinked = append(l.unlinked, event.Span{Term: at.Term, From: 1, To: event.MaxSeq})
+	}
+	if (c.BeganSmall || c.Founding != nil) && l.begun == (event.Position{}) {
+		l.begun = at
 	}
 	l.small = l.small || c.BeganSmall
 	if c.Founding != nil {

@@ -45,6 +45,7 @@ func (p Piece) Size() int {
 
 type log struct {
 	server    trust.Key
+	kit       trust.Lineage // of the kit that made the server
 	records   [][]byte
 	head      event.Hash // head' = Link(head, SHA-256('R' ‖ record)), from the term's number
 	signature trust.Signature
@@ -52,11 +53,12 @@ type log struct {
 
 // A Roster is the logs that one server or phone holds, and what they add up to.
 type Roster struct {
-	store store.Store
-	site  trust.Key
-	logs  map[event.Term]*log
-	terms []event.Term // ascending
-	torn  bool
+	store   store.Store
+	site    trust.Key
+	logs    map[event.Term]*log
+	terms   []event.Term // ascending
+	torn    bool
+	trusted trust.Lineage // see TrustKit
 	state
 }
 
@@ -77,7 +79,7 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 	r := &Roster{store: st, site: site, logs: map[event.Term]*log{}}
 	var faults []error
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
-		if !IsKey(key) || key == countKey {
+		if !IsKey(key) || key == countKey || key == trustedKey {
 			continue
 		}
 		var p Piece
@@ -96,6 +98,7 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 	}
 	// One bad block can take the last piece and the count beside it, so any damage may have been the roster's.
 	r.torn = len(faults) > 0 || len(st.Damage()) > 0
+	_ = pack.Load(st, trustedKey, &r.trusted) // if it is lost, its holder decides again
 	r.refold()
 	return r, errors.Join(faults...)
 }
@@ -167,6 +170,7 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 			return 0, ErrForged
 		}
 		l.server = opening.Cert.Key
+		l.kit = opening.Cert.Lineage
 	}
 	head := link(l.head, fresh)
 	if verify && !l.server.Signed(trust.ForRoster, head[:], p.Signature) {

@@ -35,8 +35,13 @@ func (r *Roster) set(s Setting) {
 // Setting is the value of a setting, or empty if it has none.
 func (r *Roster) Setting(name string) string { return r.settings[name] }
 
-// HandoverKey is the public key whose secret half every server of the site has.
+// HandoverKey is the public key whose secret half every server of the kit in force has.
 func (r *Roster) HandoverKey() (key [32]byte, ok bool) {
+	for _, act := range r.kitChanges {
+		if c := act.Change.KitChange; c.Lineage == r.kit {
+			return c.HandoverKey, true
+		}
+	}
 	raw, err := hex.DecodeString(r.Setting(SettingHandoverKey))
 	if err != nil || len(raw) != len(key) {
 		return key, false

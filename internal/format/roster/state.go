@@ -33,6 +33,7 @@ type state struct {
 	reached      event.Spans
 	revoked      map[trust.Key]Revocation
 	opened       int64
+	kits
 	lineage
 	decisions
 	voidActs
@@ -42,17 +43,18 @@ type state struct {
 // refold starts from nothing. Revocations of servers go first, since they void other records.
 func (r *Roster) refold() {
 	r.state = state{byLine: map[event.PhoneID]int{}, byName: map[string]int{}, revoked: map[trust.Key]Revocation{}}
+	var revoking []Act
 	changes := map[event.Term][]Change{}
 	for _, term := range r.terms {
-		for _, record := range r.logs[term].records {
+		for i, record := range r.logs[term].records {
 			c := decode(record)
 			changes[term] = append(changes[term], c)
-			if v := c.RevokeServer; v != nil && r.site.Signed(trust.ForRevocation, v.message(), v.Signature) {
-				old := r.revoked[v.Key]
-				r.revoked[v.Key] = Revocation{Positions: old.Positions.Union(v.Positions), Roster: old.Roster.Union(v.Roster)}
+			if c.RevokeServer != nil || c.KitChange != nil {
+				revoking = append(revoking, Act{Record: event.Position{Term: term, Seq: uint32(i + 1)}, Change: c})
 			}
 		}
 	}
+	r.foldRevocations(revoking)
 	for _, term := range r.terms {
 		for i, c := range changes[term] {
 			r.apply(event.Position{Term: term, Seq: uint32(i + 1)}, c)
@@ -66,7 +68,7 @@ func (r *Roster) foldNewest(term event.Term, n int) {
 	records := r.logs[term].records
 	for i := len(records) - n; i < len(records); i++ {
 		c := decode(records[i])
-		if term != r.Highest() || c.RevokeServer != nil || r.holding {
+		if term != r.Highest() || c.RevokeServer != nil || c.KitChange != nil || c.Open != nil && c.Open.Cert.Lineage != r.kit || r.holding {
 			r.refold()
 			return
 		}
@@ -76,6 +78,10 @@ func (r *Roster) foldNewest(term event.Term, n int) {
 }
 
 func (r *Roster) apply(at event.Position, c Change) {
+	if c.KitChange != nil {
+		r.applyKitChange(at, c)
+		return
+	}
 	if r.isVoid(at) {
 		r.applyVoid(at, c)
 		return
@@ -269,12 +275,6 @@ func (r *Roster) Archived() event.Spans { return r.archived }
 
 // Opened is when the highest term was opened, in Unix seconds.
 func (r *Roster) Opened() int64 { return r.opened }
-
-// ServerRevoked reports whether a server's key has been revoked.
-func (r *Roster) ServerRevoked(key trust.Key) bool {
-	_, revoked := r.revoked[key]
-	return revoked
-}
 
 // Void is the positions that revoked servers' terms had not reached when they were revoked.
 func (r *Roster) Void() event.Spans {

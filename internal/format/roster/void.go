@@ -38,7 +38,7 @@ func (r *Roster) isVoid(at event.Position) bool {
 func (r *Roster) applyVoid(at event.Position, c Change) {
 	switch {
 	case c.RevokeServer != nil:
-		if v := c.RevokeServer; r.site.Signed(trust.ForRevocation, v.message(), v.Signature) { // it is the kit's word
+		if v := c.RevokeServer; r.isKitsWord(at, v) {
 			r.decisions.apply(at, Change{RevokeServer: v})
 			r.noteServer(Change{RevokeServer: v})
 		}

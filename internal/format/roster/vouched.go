@@ -64,6 +64,12 @@ func (r *Roster) AllowedUnseen() (unseen event.Spans) {
 	for _, act := range r.acts {
 		if c := act.Change; c.RevokeServer != nil && c.Bounded {
 			had[c.RevokeServer.Key] = had[c.RevokeServer.Key].Union(c.Stamped)
+		} else if c.KitChange != nil {
+			for _, server := range c.KitChange.Servers {
+				if _, revokedBefore := had[server]; !revokedBefore {
+					had[server] = c.Stamped
+				}
+			}
 		}
 	}
 	for key, its := range had {

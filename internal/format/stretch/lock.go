@@ -42,17 +42,15 @@ func NewKey(handoverKey *[32]byte, random io.Reader) (k Key, err error) {
 	return k, err
 }
 
-// Open gets the key back. The handover key may be nil, and then opens nothing.
-func (s SealedKey) Open(handoverKey *ecdh.PrivateKey) (_ Key, ok bool) {
-	if handoverKey == nil {
-		return Key{}, false
+// Open gets the key back, with whichever of some handover keys it was sealed for. A site has one for each kit that it has had.
+func (s SealedKey) Open(handoverKeys ...*ecdh.PrivateKey) (_ Key, ok bool) {
+	for _, handoverKey := range handoverKeys {
+		plain, _ := box.OpenAnonymous(nil, s[:], (*[32]byte)(handoverKey.PublicKey().Bytes()), (*[32]byte)(handoverKey.Bytes()))
+		if secret, ok := bytes.CutPrefix(plain, []byte(keyLabel)); ok {
+			return Key{Sealed: s, Secret: [32]byte(secret)}, true
+		}
 	}
-	plain, _ := box.OpenAnonymous(nil, s[:], (*[32]byte)(handoverKey.PublicKey().Bytes()), (*[32]byte)(handoverKey.Bytes()))
-	secret, ok := bytes.CutPrefix(plain, []byte(keyLabel))
-	if !ok {
-		return Key{}, false
-	}
-	return Key{Sealed: s, Secret: [32]byte(secret)}, true
+	return Key{}, false
 }
 
 // Lock encrypts the writes. Their ids stay readable.
@@ -71,9 +69,9 @@ func (s Stretch) SealedKey() (key SealedKey, ok bool) {
 }
 
 // Unlock undoes Lock on a server. A stretch that is not locked needs no key, and is returned as it is.
-func (s Stretch) Unlock(handoverKey *ecdh.PrivateKey) (Stretch, error) {
+func (s Stretch) Unlock(handoverKeys ...*ecdh.PrivateKey) (Stretch, error) {
 	if sealed, locked := s.SealedKey(); locked {
-		if key, ok := sealed.Open(handoverKey); ok {
+		if key, ok := sealed.Open(handoverKeys...); ok {
 			return s.UnlockWith([]Key{key})
 		}
 	}

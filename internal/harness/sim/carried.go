@@ -28,11 +28,11 @@ var (
 )
 
 // handoverKey is the one that all of a site's servers have. Only holders use it here.
-func (w *World) handoverKey() *ecdh.PrivateKey {
+func (w *World) handoverKeys() []*ecdh.PrivateKey {
 	if w.native == "" {
 		return nil
 	}
-	return must(w.root.X25519())
+	return []*ecdh.PrivateKey{must(w.root.X25519())}
 }
 
 // accountCarried brings the record up to date with the stretches that are durable. Those that are new come first, since
@@ -51,7 +51,7 @@ func (d *disk) accountCarried() {
 		}
 		if s.Locked != nil {
 			d.world.reach(CarriedLocked)
-			s = must(s.Unlock(d.world.handoverKey()))
+			s = must(s.Unlock(d.world.handoverKeys()...))
 		}
 		d.truth.Carry(key, must(s.Unpack()).Events)
 	}

@@ -19,7 +19,7 @@ import (
 // Path is where a server answers its peers.
 const Path = "/peer"
 
-const maxClaimSize = 4 << 10
+const maxClaimSize = 8 << 10
 
 // A Claim is what a server says of itself.
 type Claim struct {
@@ -32,6 +32,8 @@ type Claim struct {
 	Standing
 	// Key is the key that signed the claim.
 	Key trust.Key `json:"-"`
+	// Kit is the one that made its server.
+	Kit trust.Lineage `json:"-"`
 }
 
 // A Standing is the part of a claim that changes.
@@ -89,7 +91,7 @@ func seal(c Claim, id trust.Server, binding []byte) ([]byte, error) {
 		return nil, err
 	}
 	signature := id.Secret.Sign(trust.ForPeerClaim, slices.Concat(binding, claim))
-	return json.Marshal(envelope{Claim: claim, Key: id.Cert.Key[:], Cert: id.Cert.Signature[:], Signature: signature[:]})
+	return json.Marshal(envelope{Claim: claim, Key: id.Cert.Key[:], Cert: id.Cert.Proof(), Signature: signature[:]})
 }
 
 // open reads a claim that a server of the site signed with the binding.
@@ -98,10 +100,8 @@ func open(r io.Reader, site trust.Key, binding []byte) (Claim, error) {
 	if err := json.NewDecoder(io.LimitReader(r, maxClaimSize)).Decode(&e); err != nil {
 		return Claim{}, fmt.Errorf("not a server's claim: %w", err)
 	}
-	var cert trust.Cert
+	cert := trust.CertOf(e.Key, e.Cert)
 	var signature trust.Signature
-	copy(cert.Key[:], e.Key)
-	copy(cert.Signature[:], e.Cert)
 	copy(signature[:], e.Signature)
 	if !cert.From(site) {
 		return Claim{}, errors.New("that server was made with another site's kit")
@@ -109,7 +109,7 @@ func open(r io.Reader, site trust.Key, binding []byte) (Claim, error) {
 	if !cert.Key.Signed(trust.ForPeerClaim, slices.Concat(binding, e.Claim), signature) {
 		return Claim{}, errors.New("the claim was not signed for this connection")
 	}
-	c := Claim{Key: cert.Key}
+	c := Claim{Key: cert.Key, Kit: cert.Lineage}
 	err := json.Unmarshal(e.Claim, &c)
 	return c, err
 }

@@ -151,12 +151,18 @@ func (w *Watcher) Disown(key trust.Key) {
 func (w *Watcher) DisownedAt(address string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.disowned[w.sightings[address].Key]
+	s, seen := w.sightings[address]
+	return seen && w.isDisowned(s)
+}
+
+// isDisowned is true too of every server of an earlier kit than this one's. It needs the lock.
+func (w *Watcher) isDisowned(s Sighting) bool {
+	return w.disowned[s.Key] || !s.Kit.Extends(w.cfg.Identity.Cert.Lineage)
 }
 
 // Since returns the last sighting at each address that has answered since t, but for those of disowned servers.
 func (w *Watcher) Since(t time.Time) []Sighting {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Before(t) || w.disowned[s.Key] })
+	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Before(t) || w.isDisowned(s) })
 }

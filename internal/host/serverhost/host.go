@@ -107,6 +107,8 @@ type Host struct {
 	tookOver   time.Time       // when it last did, as a spare or a standby
 	protection atomic.Pointer[Protection]
 	rehearsals rehearsals
+	restarting context.Context // ended by restart, whose cause is a NewKit
+	restart    context.CancelCauseFunc
 	// serverRevoked is set before anything is sent that follows a server's revocation.
 	serverRevoked atomic.Bool
 
@@ -127,6 +129,7 @@ type role struct {
 // Open takes the folder and the port. Phones that come before Run has read the store are kept waiting.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
+	h.restarting, h.restart = context.WithCancelCause(context.Background())
 	var err error
 	h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk)
 	if err != nil {
@@ -167,6 +170,8 @@ func (h *Host) useDisk() {
 
 // Run serves until ctx ends or the server cannot go on. Then it syncs, and lets go of the folder and the port.
 func (h *Host) Run(ctx context.Context) error {
+	ctx, cancel := h.untilNewKit(ctx)
+	defer cancel()
 	following, stopFollowing := context.WithCancel(ctx)
 	var follower sync.WaitGroup
 	follower.Go(func() { h.followAddress(following) })
@@ -180,7 +185,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.lock.turning.Lock()
 	defer h.lock.turning.Unlock()
 	h.lock.stopped = true
-	return errors.Join(err, h.folder.Close())
+	return cmp.Or(errors.Join(err, h.folder.Close()), context.Cause(h.restarting))
 }
 
 // runUnlocked plays the server's roles until ctx ends or it cannot go on.

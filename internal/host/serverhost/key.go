@@ -54,7 +54,7 @@ func (h *Host) reviewKey() error {
 		held = h.leaderHasWithdrawnKey()
 	}
 	switch onDisk := h.folder.KeyOnDisk(); {
-	case held && onDisk:
+	case held && (onDisk || h.folder.EarlierSecretsUnlock()):
 		return h.folder.WithdrawKey()
 	case deserted && !onDisk:
 		return h.folder.RestoreKey()
@@ -81,7 +81,7 @@ func (h *Host) giveKey(ctx context.Context, request unlock.Request) (answer []by
 	var informed, revoked bool
 	err = h.WithRoster(ctx, func(known *roster.Roster, _ time.Time) {
 		informed = known.Highest() != 0
-		revoked = known.ServerRevoked(request.Cert.Key)
+		revoked = known.Refuses(request.Cert)
 	})
 	switch {
 	case err != nil:
@@ -89,5 +89,5 @@ func (h *Host) giveKey(ctx context.Context, request unlock.Request) (answer []by
 	case !informed || h.toldRevoked():
 		return nil, errors.New("this server cannot tell which others are revoked")
 	}
-	return h.dealer.Secret.Answer(request, h.Identity().Site, func(trust.Key) bool { return revoked }, rand.Reader)
+	return h.dealer.Secret.Answer(request, h.Identity().Site, func(trust.Cert) bool { return revoked }, rand.Reader)
 }

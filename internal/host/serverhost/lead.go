@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 )
 
 // lead takes phones until ctx ends, or a server that outranks it answers. If it has taken over for stranded phones,
@@ -24,7 +25,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg.DiskBehind = h.store.behind
 	cfg.Addresses = *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
-	cfg.HandoverKey = h.folder.Identity.HandoverKey()
+	cfg.HandoverKeys = h.folder.Identity.HandoverKeys()
 	cfg.Dealer = h.dealer
 	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
 	if err != nil {
@@ -106,8 +107,8 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 	var standing peer.Standing
 	answer := func(s *server.Server) {
 		standing = current.core.standing()
-		standing.KeyWithdrawn = !h.folder.KeyOnDisk()
-		if s.Roster().ServerRevoked(caller.Key) {
+		standing.KeyWithdrawn = !h.folder.KeyOnDisk() && !h.folder.EarlierSecretsUnlock()
+		if caller.Key != (trust.Key{}) && s.Roster().Refuses(trust.Cert{Key: caller.Key, Lineage: caller.Kit}) {
 			standing.Verdict = string(server.StandbyRevoked)
 		} else if caller.Standby {
 			s.MeetStandby(caller.Key, caller.URL, caller.Protocol, false)

@@ -104,6 +104,9 @@ func (h *Host) reviewProtection(c *core) {
 				protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
 			}
 		}
+		if !g.rebuilding {
+			protection.Warnings = append(h.kitWarnings(s.KitStatus()), protection.Warnings...)
+		}
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)
 	})

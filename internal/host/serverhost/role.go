@@ -75,6 +75,9 @@ func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
 // outrankedBy finds the server that ranks highest above a standing. Only that server's own recent word counts.
 func (h *Host) outrankedBy(own peer.Standing) (best peer.Sighting, ok bool) {
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
+		if s.Leading && s.Kit != h.Identity().Cert.Lineage { // it is of a later kit, and so would never follow this one
+			return s, true
+		}
 		if s.Outranks(own) {
 			best = s
 			own = s.Standing
@@ -161,6 +164,8 @@ type Role struct {
 	Locked bool `json:"locked,omitempty"`
 	// KeyOnDisk is true while that key lies on the disk, because too few phones could give it back.
 	KeyOnDisk bool `json:"key_on_disk,omitempty"`
+	// OldKitOpensDisk is true for a while after a change of kit, until every phone has the new secret and the disk its new key.
+	OldKitOpensDisk bool `json:"old_kit_opens_disk,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
 	Stopped bool `json:"stopped,omitempty"`
 	// Following is the address of the server that a spare copies.
@@ -194,6 +199,7 @@ func (h *Host) Role() Role {
 	}
 	current, _ := h.currentRole()
 	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus(), KeyOnDisk: h.folder.KeyOnDisk()}
+	r.OldKitOpensDisk = h.earlierKitOpensDisk()
 	if err := h.store.failure(); err != nil {
 		r.DiskError = err.Error()
 	}

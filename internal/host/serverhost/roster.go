@@ -54,12 +54,21 @@ func ReadRoster(dir string, keys folder.KeySource) (*roster.Roster, error) {
 	return roster.Load(f.Store, f.Identity.Server.Site), f.Close()
 }
 
-func (h *Host) emptyRoster() *roster.Roster { return roster.Load(memstore.New(), h.Identity().Site) }
+func (h *Host) emptyRoster() *roster.Roster {
+	empty := roster.Load(memstore.New(), h.Identity().Site)
+	empty.TrustKit(h.Identity().Cert.Lineage)
+	return empty
+}
 
 // heed drops the servers that a roster revokes from the list of peers. They are then no spare, no protection and nobody's leader.
 func (h *Host) heed(known *roster.Roster) {
 	for _, s := range known.Servers() {
 		if known.ServerRevoked(s.Key) {
+			h.peers.Disown(s.Key)
+		}
+	}
+	for _, s := range h.peers.Since(time.Time{}) {
+		if known.Refuses(trust.Cert{Key: s.Key, Lineage: s.Kit}) {
 			h.peers.Disown(s.Key)
 		}
 	}

@@ -189,7 +189,7 @@ func (k *Keeper) copy(ctx context.Context) error {
 
 // target is the copy to write now, and a test of whether its key has since been found in the wrong hands.
 func (k *Keeper) target() (site Site, exposed func() bool, err error) {
-	if !k.cfg.ServerRevoked() && !hasPrivate(k.cfg.Dir, k.cfg.Identity) {
+	if k.cfg.Identity.Server.Cert.Lineage == "" && !k.cfg.ServerRevoked() && !hasPrivate(k.cfg.Dir, k.cfg.Identity) {
 		return SiteOf(k.cfg.Identity), k.cfg.ServerRevoked, nil
 	}
 	site, err = privateOf(k.cfg.Identity)

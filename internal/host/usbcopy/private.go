@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lifeboat/internal/model/trust"
@@ -13,38 +14,48 @@ import (
 )
 
 // Every server of a site has the key of its shared copy, so that any can read another's. A stolen one has it too.
-// So once a server has been revoked, each writes a private copy instead, which only it and the kit can open.
+// So once a server has been revoked or the kit changed, each writes a private copy instead, which only it and the kit can open.
 
 // privateMark comes between a site's folder name and the key of the server that writes a private copy.
 const privateMark = "-by-"
+
+// kitMark follows that key, with the kit's number, if the server is not of the site's first kit.
+const kitMark = "-kit-"
 
 var errServerRevoked = errors.New("a server has been revoked, so the copy starts again under a key that it lacks")
 
 // privateOf is the copy that one server writes for itself.
 func privateOf(id *kit.Identity) (Site, error) {
-	secret, err := agree(id.Server.Secret, id.Server.Site)
-	return Site{Key: id.Server.Site, Secret: secret, writer: id.Server.Cert.Key}, err
+	secret, err := agree(id.Server.Secret, id.Server.Cert.Lineage.Kit(id.Server.Site))
+	return Site{Key: id.Server.Site, Secret: secret, writer: id.Server.Cert.Key, kitChanges: id.Server.Cert.Lineage.Changes()}, err
 }
 
 // A foundCopy is one of the site's folders on a stick.
 type foundCopy struct {
 	Site
-	locked bool // it is another server's private one, and there is no kit to open it with
+	locked bool // it is another server's private one, and its kit is not at hand
 }
 
-// copiesIn lists the site's folders in dir, the private ones first. The kit's root secret, if given, opens all of them.
+// copiesIn lists the site's folders in dir, the private ones first. The kit's root secret, if given, opens all that
+// its own servers wrote.
 func copiesIn(dir string, id *kit.Identity, root trust.Secret) (copies []foundCopy) {
 	shared := SiteOf(id)
 	folder, prefix := filepath.Split(shared.path(dir) + privateMark)
 	entries, _ := os.ReadDir(folder)
 	for _, entry := range entries {
 		name, isPrivate := strings.CutPrefix(entry.Name(), prefix)
+		name, kitNumber, _ := strings.Cut(name, kitMark)
 		key, err := hex.DecodeString(name)
 		if !isPrivate || err != nil || len(key) != len(trust.Key{}) {
 			continue
 		}
 		private := foundCopy{Site: Site{Key: shared.Key, writer: trust.Key(key)}}
+		if number, err := strconv.Atoi(kitNumber); err == nil {
+			private.kitChanges = number - 1
+		}
 		switch {
+		case private.kitChanges != id.Server.Cert.Lineage.Changes():
+			private.locked = true
 		case root != nil:
 			private.Secret, err = agree(root, private.writer)
 		case private.writer == id.Server.Cert.Key:

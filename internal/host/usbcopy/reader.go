@@ -97,6 +97,8 @@ func (r *reader) look(ctx context.Context, rosterLength int) (unread []string) {
 		case result.err != nil:
 			unread = append(unread, fmt.Sprintf("%s cannot be read: %v", name, result.err))
 		case len(result.runs)+len(result.pieces)+len(result.held) == 0:
+		case found.locked && found.kitChanges != r.cfg.Identity.Server.Cert.Lineage.Changes():
+			unread = append(unread, fmt.Sprintf("%s has records that this server lacks, and opens only with the site's kit number %d", name, found.kitChanges+1))
 		case found.locked:
 			unread = append(unread, name+" has records that this server lacks, and opens only with the kit: start the server again with --kit")
 		default:

@@ -35,6 +35,7 @@ func Restore(ctx context.Context, dir string, id *kit.Identity, root trust.Secre
 		}
 	}()
 	r := restorer{store: into, roster: roster.Load(into, id.Server.Site), runStore: runstore.Open(into)}
+	r.roster.TrustKit(id.Server.Cert.Lineage)
 	for open := true; open && err == nil; {
 		var p piece
 		select {

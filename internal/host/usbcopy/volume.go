@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"lifeboat/internal/model/trust"
@@ -31,13 +32,19 @@ var pulled = deviceGone
 
 // A Site is what it takes to find and open a copy. The kit gives it, and so does a server's identity.
 type Site struct {
-	Key    trust.Key
-	Secret [32]byte
-	writer trust.Key // of a private copy
+	Key        trust.Key
+	Secret     [32]byte
+	writer     trust.Key // of a private copy
+	kitChanges int       // how many led to the writer's kit
 }
 
-// SiteOf is the site of a server.
-func SiteOf(id *kit.Identity) Site { return Site{Key: id.Server.Site, Secret: id.CopyKey} }
+// SiteOf is the shared copy of a server's site. Only servers of the site's first kit write that.
+func SiteOf(id *kit.Identity) Site {
+	if n := len(id.EarlierKeys); n > 0 {
+		return Site{Key: id.Server.Site, Secret: id.EarlierKeys[n-1]}
+	}
+	return Site{Key: id.Server.Site, Secret: id.CopyKey}
+}
 
 // path is the site's own folder inside dir, so that one stick can serve several sites. It may be dir itself.
 func (s Site) path(dir string) string {
@@ -48,6 +55,9 @@ func (s Site) path(dir string) string {
 	}
 	if s.writer != (trust.Key{}) {
 		name += privateMark + hex.EncodeToString(s.writer[:])
+	}
+	if s.kitChanges > 0 {
+		name += kitMark + strconv.Itoa(s.kitChanges+1)
 	}
 	return filepath.Join(dir, name)
 }

@@ -6,7 +6,7 @@ import (
 	"io"
 )
 
-// A Key is an Ed25519 public key. A site is known by the key of its kit.
+// A Key is an Ed25519 public key. A site is known by the key of its first kit.
 type Key [ed25519.PublicKeySize]byte
 
 // A Signature is an Ed25519 signature.
@@ -17,23 +17,26 @@ type Purpose string
 
 // Every use of a signature.
 const (
-	ForServerKey   Purpose = "lifeboat 1 server key\n"
-	ForRevocation  Purpose = "lifeboat 1 server revocation\n"
-	ForRoster      Purpose = "lifeboat 1 roster\n"
-	ForSeal        Purpose = "lifeboat 1 seal\n"
-	ForServerProof Purpose = "lifeboat 1 server proof\n"
-	ForClientProof Purpose = "lifeboat 1 client proof\n"
-	ForPeerClaim   Purpose = "lifeboat 1 peer claim\n"
-	ForHandover    Purpose = "lifeboat 1 handover\n"
-	ForShare       Purpose = "lifeboat 1 share\n"
-	ForArchive     Purpose = "lifeboat 1 archive\n"
-	ForStretch     Purpose = "lifeboat 1 stretch\n"
-	ForPeerProof   Purpose = "lifeboat 1 peer proof\n"
-	ForHolding     Purpose = "lifeboat 1 holding\n"
-	ForCredential  Purpose = "lifeboat 1 unlock credential\n"
-	ForKeyRequest  Purpose = "lifeboat 1 key request\n"
-	ForHubSeed     Purpose = "lifeboat 1 hub seed\n"
-	ForPost        Purpose = "lifeboat 1 post\n"
+	ForServerKey    Purpose = "lifeboat 1 server key\n"
+	ForRevocation   Purpose = "lifeboat 1 server revocation\n"
+	ForNextKit      Purpose = "lifeboat 1 next kit\n"
+	ForKitAgreement Purpose = "lifeboat 1 kit agreement\n"
+	ForKitChange    Purpose = "lifeboat 1 kit change\n"
+	ForRoster       Purpose = "lifeboat 1 roster\n"
+	ForSeal         Purpose = "lifeboat 1 seal\n"
+	ForServerProof  Purpose = "lifeboat 1 server proof\n"
+	ForClientProof  Purpose = "lifeboat 1 client proof\n"
+	ForPeerClaim    Purpose = "lifeboat 1 peer claim\n"
+	ForHandover     Purpose = "lifeboat 1 handover\n"
+	ForShare        Purpose = "lifeboat 1 share\n"
+	ForArchive      Purpose = "lifeboat 1 archive\n"
+	ForStretch      Purpose = "lifeboat 1 stretch\n"
+	ForPeerProof    Purpose = "lifeboat 1 peer proof\n"
+	ForHolding      Purpose = "lifeboat 1 holding\n"
+	ForCredential   Purpose = "lifeboat 1 unlock credential\n"
+	ForKeyRequest   Purpose = "lifeboat 1 key request\n"
+	ForHubSeed      Purpose = "lifeboat 1 hub seed\n"
+	ForPost         Purpose = "lifeboat 1 post\n"
 )
 
 // A Secret is an Ed25519 private key.
@@ -59,17 +62,7 @@ func (k Key) Signed(purpose Purpose, message []byte, sig Signature) bool {
 	return ed25519.Verify(k[:], append([]byte(purpose), message...), sig[:])
 }
 
-// A Cert is a kit's word that a key belongs to one of its servers.
-type Cert struct {
-	_         struct{} `cbor:",toarray"`
-	Key       Key
-	Signature Signature
-}
-
-// From reports whether the site's kit made the certificate.
-func (c Cert) From(site Key) bool { return site.Signed(ForServerKey, c.Key[:], c.Signature) }
-
-// A Server is what one server keeps on its disk to prove itself. It cannot make other servers.
+// A Server is what one server keeps on its disk to prove itself.
 type Server struct {
 	Site     Key
 	SiteName string
@@ -84,4 +77,11 @@ func NewServer(root Secret, siteName string, founded int64, random io.Reader) (S
 	key := secret.Key()
 	cert := Cert{Key: key, Signature: root.Sign(ForServerKey, key[:])}
 	return Server{Site: root.Key(), SiteName: siteName, Founded: founded, Secret: secret, Cert: cert}, err
+}
+
+// OfLaterKit corrects what NewServer made, if the root secret was not that of the site's first kit.
+func (s Server) OfLaterKit(site Key, kit Lineage) Server {
+	s.Site = site
+	s.Cert.Lineage = kit
+	return s
 }

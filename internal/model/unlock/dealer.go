@@ -12,11 +12,13 @@ import (
 // quorums is how many phones it may take to open a rescue file. Each has a key of its own.
 var quorums = []int{2, 3}
 
-// PhoneKeys is what a server gives each phone, once.
+// PhoneKeys is what a server gives each phone, once for each kit.
 type PhoneKeys struct {
 	_      struct{} `cbor:",toarray"`
 	Secret Secret
 	Rescue []RescueKey // the smallest quorum first
+	// Earlier is the rescue keys of earlier kits. They help to open the file of a phone that missed the change.
+	Earlier []RescueKey
 }
 
 // A RescueKey is a public key that locks rescue files, and one phone's share of its private half.
@@ -36,10 +38,12 @@ func (k *PhoneKeys) Fingerprint() uint32 {
 	return max(1, binary.BigEndian.Uint32(sum[:]))
 }
 
-// A Dealer makes phones' keys. Every server of a site makes the same ones, so they need not agree on anything first.
+// A Dealer makes phones' keys. Every server of a kit makes the same ones, so they need not agree on anything first.
 type Dealer struct {
 	Secret Secret
-	rescue []dealtKey
+	// Earlier is the dealers of the kits before this one's, the latest first.
+	Earlier []*Dealer
+	rescue  []dealtKey
 }
 
 type dealtKey struct {
@@ -64,6 +68,9 @@ func (d *Dealer) KeysOf(phone event.PhoneID) *PhoneKeys {
 		public := [32]byte(key.private.PublicKey().Bytes())
 		keys.Rescue = append(keys.Rescue, RescueKey{Quorum: len(key.polynomial), Public: public, Share: key.polynomial.shareOf(phone)})
 	}
+	for _, earlier := range d.Earlier {
+		keys.Earlier = append(keys.Earlier, earlier.KeysOf(phone).Rescue...)
+	}
 	return keys
 }
 
@@ -72,6 +79,11 @@ func (d *Dealer) Private(public [32]byte) *ecdh.PrivateKey {
 	for _, key := range d.rescue {
 		if [32]byte(key.private.PublicKey().Bytes()) == public {
 			return key.private
+		}
+	}
+	for _, earlier := range d.Earlier {
+		if private := earlier.Private(public); private != nil {
+			return private
 		}
 	}
 	return nil

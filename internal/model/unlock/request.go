@@ -68,14 +68,14 @@ func (q Question) Read(answer []byte) (Key, error) {
 }
 
 // Answer gives a server of the site its key, in a sealed box, unless that server is revoked.
-func (s Secret) Answer(r Request, site trust.Key, revoked func(server trust.Key) bool, random io.Reader) ([]byte, error) {
+func (s Secret) Answer(r Request, site trust.Key, revoked func(server trust.Cert) bool, random io.Reader) ([]byte, error) {
 	genuine := r.Cert.From(site) &&
 		r.Cert.Key.Signed(trust.ForCredential, r.Credential[:], r.Voucher) &&
 		r.Credential.Signed(trust.ForKeyRequest, r.ReplyTo[:], r.Signature)
 	if !genuine {
 		return nil, ErrStranger
 	}
-	if revoked(r.Cert.Key) {
+	if revoked(r.Cert) {
 		return nil, ErrRevoked
 	}
 	key := s.KeyOf(r.Cert.Key)

@@ -25,7 +25,7 @@ func TestOnlyAnUnrevokedServerOfTheSiteIsGivenItsOwnKey(t *testing.T) {
 	root, secret := must(trust.NewSecret(rand.Reader)), Secret{1}
 	good, stolen := questionOf(root), questionOf(root)
 	answer := func(r Request) ([]byte, error) {
-		return secret.Answer(r, root.Key(), func(key trust.Key) bool { return key == stolen.Request.Cert.Key }, rand.Reader)
+		return secret.Answer(r, root.Key(), func(server trust.Cert) bool { return server.Key == stolen.Request.Cert.Key }, rand.Reader)
 	}
 	box := must(answer(good.Request))
 	if key := must(good.Read(box)); key != secret.KeyOf(good.Request.Cert.Key) || key == secret.KeyOf(stolen.Request.Cert.Key) {

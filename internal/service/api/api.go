@@ -151,6 +151,10 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /rejections", token.Operator, a.reject)
 	route("POST /dismissals", token.Operator, a.dismiss)
 	route("POST /rehearsals", token.Operator, a.rehearse)
+	route("POST /kit-drafts", token.Operator, draftKit)
+	route("GET /kit-agreements", token.Operator, a.pollKit)
+	route("POST /kits", token.Operator, a.issueKit)
+	route("POST /kit-changes", token.Operator, a.finishKitChange)
 	route("POST /kit-checks", token.Operator, a.checkKit)
 	v1.Handle("POST /handovers", a.require(token.Operator, a.receive)) // a large file may take longer than other work
 	route("GET /session", token.Monitor, a.session)

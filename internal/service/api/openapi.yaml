@@ -660,9 +660,16 @@ paths:
   /revocations:
     post:
       operationId: revoke
-      summary: Shut a phone out for good
+      summary: Shut one or more phones out for good
+      description: If any name is unknown, none is revoked.
       x-role: operator
-      requestBody: { $ref: "#/components/requestBodies/Phone" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: { phone: { type: string }, phones: { $ref: "#/components/schemas/Texts" } }
       responses:
         "204": { $ref: "#/components/responses/Done" }
         "202": { $ref: "#/components/responses/Pending" }
@@ -848,6 +855,84 @@ paths:
       requestBody: { $ref: "#/components/requestBodies/Kit" }
       responses:
         "204": { description: It is }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /kit-drafts:
+    post:
+      operationId: draftKit
+      summary: Draw the seed of a new kit, and the code that staff type to agree to it
+      x-role: operator
+      responses:
+        "201":
+          description: The draft, which the server does not keep
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [draft, code]
+                properties: { draft: { type: string }, code: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /kit-agreements:
+    get:
+      operationId: pollKit
+      summary: Which phones have agreed to a new kit
+      x-role: operator
+      parameters:
+        - { name: code, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The phones, by name
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [code, needed, agreed, eligible, too_new]
+                properties:
+                  code: { type: string }
+                  needed: { type: integer }
+                  agreed: { $ref: "#/components/schemas/Texts" }
+                  eligible: { $ref: "#/components/schemas/Texts" }
+                  too_new: { $ref: "#/components/schemas/Texts" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /kits:
+    post:
+      operationId: issueKit
+      summary: Make a kit of a draft to which enough phones have agreed
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [draft], properties: { draft: { type: string } } }
+      responses:
+        "201":
+          description: The kit's file, and its printable page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [kit, page]
+                properties: { kit: { type: string }, page: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /kit-changes:
+    post:
+      operationId: finishKitChange
+      summary: Put a new kit in force, and end the old one
+      description: The server restarts meanwhile. Repeat the request after a 202 or a lost connection.
+      x-role: operator
+      requestBody: { $ref: "#/components/requestBodies/Kit" }
+      responses:
+        2XX:
+          description: 200 once it is done, and 202 until then
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [done]
+                properties: { done: { type: boolean }, waiting: { type: string } }
         default: { $ref: "#/components/responses/Refusal" }
 
   /session:

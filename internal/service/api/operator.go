@@ -108,11 +108,17 @@ func (a *api) invite(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) revoke(w http.ResponseWriter, r *http.Request) error {
-	var in struct{ Phone string }
+	var in struct {
+		Phone  string
+		Phones []string
+	}
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
-	return a.act(w, r, func(s *server.Server) error { return s.Revoke(in.Phone) })
+	if in.Phone != "" {
+		in.Phones = append(in.Phones, in.Phone)
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.Revoke(in.Phones...) })
 }
 
 // revokeServer needs the kit too, which signs the revocation and is not kept.

@@ -106,7 +106,7 @@ func (a *api) tokenForKit(ctx context.Context, text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return a.tokens.SignIn(signOuts)
+	return a.tokens.SignIn(signOuts, a.host.Identity().Cert.Lineage.Changes())
 }
 
 // signOut also ends a token that was made for this one browser.

@@ -15,7 +15,7 @@ func TestTheRosterNamesABrowserThatWrites(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
 	from := func(secret string) http.Header { return http.Header{"Authorization": {"Bearer " + secret}} }
-	writer, lister := must(s.api.tokens.SignIn(0)), must(s.api.tokens.SignIn(0))
+	writer, lister := must(s.api.tokens.SignIn(0, 0)), must(s.api.tokens.SignIn(0, 0))
 	for i, secret := range []string{writer, writer, s.secrets[token.Write]} {
 		s.expect(request{path: v1 + "writes", role: nobody, header: from(secret), key: fmt.Sprint(i), body: line("P-1", "note", `{"text":"a"}`)}, http.StatusCreated, nil)
 	}
@@ -40,7 +40,7 @@ func TestTheRosterHoldsASignInToTheSignOutsThatEndIt(t *testing.T) {
 		"one that the roster did not have": {0, time.Hour, http.StatusUnauthorized},
 	} {
 		s := newSite(t, 3, server.Config{})
-		browser := http.Header{"Authorization": {"Bearer " + must(s.api.tokens.SignIn(c.signOuts))}}
+		browser := http.Header{"Authorization": {"Bearer " + must(s.api.tokens.SignIn(c.signOuts, 0))}}
 		s.expect(request{path: v1 + "writes", role: nobody, header: browser, key: "1", body: line("P-1", "note", `{"text":"a"}`)}, http.StatusCreated, nil)
 		check(s.api.do(t.Context(), func(core *server.Server) {
 			check(core.RecordSignOut(roster.Token{Hash: token.Hash{1}, Name: token.KitSession, Revoked: true}, c.ago))

@@ -48,8 +48,8 @@ func (a *App) checkStatement(in statementToCheck) (checkedStatement, error) {
 	return checkedStatement{statement, hex.EncodeToString(site[:])}, err
 }
 
-func (a *App) revoked(server trust.Key) (revoked bool) {
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { revoked = p.Roster().ServerRevoked(server) })
+func (a *App) revoked(server trust.Cert) (revoked bool) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { revoked = p.Roster().Refuses(server) })
 	return revoked
 }
 

@@ -106,7 +106,7 @@ func Write(w io.Writer, src Source, standing string) error {
 		}
 	}
 	cert, signature := src.SignArchive(event.Hash(signed.Sum(nil)))
-	last := ending{hex.EncodeToString(cert.Key[:]), hex.EncodeToString(cert.Signature[:]), hex.EncodeToString(signature[:])}
+	last := ending{hex.EncodeToString(cert.Key[:]), hex.EncodeToString(cert.Proof()), hex.EncodeToString(signature[:])}
 	if err := json.NewEncoder(out).Encode(last); err != nil {
 		return err
 	}

@@ -153,12 +153,10 @@ func (k *checker) endingIsGenuine() bool {
 	key, errKey := hex.DecodeString(k.ending.Server)
 	certificate, errCertificate := hex.DecodeString(k.ending.Certificate)
 	signature, errSignature := hex.DecodeString(k.ending.Signature)
-	var cert trust.Cert
-	if errors.Join(errKey, errCertificate, errSignature) != nil ||
-		len(key) != len(cert.Key) || len(certificate) != len(cert.Signature) || len(signature) != len(cert.Signature) {
+	cert := trust.CertOf(key, certificate)
+	if errors.Join(errKey, errCertificate, errSignature) != nil || len(key) != len(cert.Key) || len(signature) != len(cert.Signature) {
 		return false
 	}
-	cert = trust.Cert{Key: trust.Key(key), Signature: trust.Signature(certificate)}
 	return cert.From(k.checkpoint.Site) && cert.Key.Signed(trust.ForArchive, k.signed.Sum(nil), trust.Signature(signature))
 }
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	inviteCommand   command[inviteArgs, string]     = "/invite"
-	revokeCommand   command[string, struct{}]       = "/revoke"
+	revokeCommand   command[[]string, struct{}]     = "/revoke"
 	writeOffCommand command[writeOffArgs, struct{}] = "/write-off"
 
 	slipsCommand         command[struct{}, []server.Slip] = "/slips"
@@ -71,14 +71,14 @@ func (h handlers) confirmRoster(ctx context.Context, _ struct{}) (struct{}, erro
 	return change(ctx, h.backend, (*server.Server).ConfirmRoster)
 }
 
-// Revoke shuts a phone out for good.
-func (c *Client) Revoke(ctx context.Context, name string) error {
-	_, err := revokeCommand.call(ctx, c, name)
+// Revoke shuts some phones out for good.
+func (c *Client) Revoke(ctx context.Context, names ...string) error {
+	_, err := revokeCommand.call(ctx, c, names)
 	return err
 }
 
-func (h handlers) revoke(ctx context.Context, name string) (struct{}, error) {
-	return change(ctx, h.backend, func(s *server.Server) error { return s.Revoke(name) })
+func (h handlers) revoke(ctx context.Context, names []string) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.Revoke(names...) })
 }
 
 // writeOffArgs names a phone or a gap.

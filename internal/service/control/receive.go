@@ -64,7 +64,7 @@ func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, k
 			if len(key) == len(handover.FileKey{}) {
 				return handover.FileKey(key), nil
 			}
-			return lock.Unlock(id.HandoverKey(), id.Server.Secret)
+			return lock.Unlock(id.HandoverKeys(), id.Server.Secret)
 		})
 	}
 	spool, err := os.CreateTemp(dir, "receiving-")

@@ -83,7 +83,7 @@ func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time)
 
 // FileStands reports whether a token that only the folder has may be used, at the given time of the site's.
 func FileStands(file token.Token, r *roster.Roster, now time.Time) bool {
-	if file.Revoked || file.Lapsed() || !file.SignIn && r.TokenVoid(file.Hash) {
+	if file.Revoked || file.Lapsed() || !file.SignIn && r.TokenVoid(file.Hash) || file.SignIn && file.KitChanges < r.Kit().Changes() {
 		return false
 	}
 	signOuts := r.SignOuts(file.Name)

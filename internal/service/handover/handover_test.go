@@ -36,7 +36,9 @@ func fileOf(key *ecdh.PrivateKey, named trust.Key, signer trust.Secret) (file []
 }
 
 func readAll(file []byte, key *ecdh.PrivateKey) error {
-	r, err := Open(bytes.NewReader(file), site, func(l Lock) (FileKey, error) { return l.Unlock(key, must(trust.NewSecret(rand.Reader))) })
+	r, err := Open(bytes.NewReader(file), site, func(l Lock) (FileKey, error) {
+		return l.Unlock([]*ecdh.PrivateKey{key}, must(trust.NewSecret(rand.Reader)))
+	})
 	if err != nil {
 		return err
 	}

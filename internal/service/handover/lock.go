@@ -45,7 +45,7 @@ func audienceOf(site trust.Key, r *roster.Roster) (audience, error) {
 		}
 		return audience{keys: [][32]byte{shared}}, nil
 	}
-	readers := []trust.Key{site}
+	readers := []trust.Key{r.Kit().Kit(site)}
 	for _, server := range slices.Backward(r.Servers()) {
 		if !r.ServerRevoked(server.Key) && len(readers) < math.MaxUint8 {
 			readers = append(readers, server.Key)
@@ -120,18 +120,22 @@ func ReadLock(in io.Reader, site trust.Key) (l Lock, err error) {
 // Private reports whether the site's shared key is of no use.
 func (l Lock) Private() bool { return l.private }
 
-// Unlock finds the file's key, with the site's shared key or, if the lock is private, a server's or the kit's own secret.
-func (l Lock) Unlock(shared *ecdh.PrivateKey, own trust.Secret) (_ FileKey, err error) {
+// Unlock finds the file's key, with the shared key of any of the site's kits or, if the lock is private, a server's or the kit's own secret.
+func (l Lock) Unlock(shared []*ecdh.PrivateKey, own trust.Secret) (FileKey, error) {
 	with, failure := shared, ErrDamaged
 	if l.private {
 		failure = ErrNeedsKit
-		if with, err = own.X25519(); err != nil {
+		private, err := own.X25519()
+		if err != nil {
 			return FileKey{}, err
 		}
+		with = []*ecdh.PrivateKey{private}
 	}
 	for sealed := range slices.Chunk(l.sealed, sealedKeySize) {
-		if key, opened := box.OpenAnonymous(nil, sealed, (*[32]byte)(with.PublicKey().Bytes()), (*[32]byte)(with.Bytes())); opened {
-			return FileKey(key), nil
+		for _, private := range with {
+			if key, opened := box.OpenAnonymous(nil, sealed, (*[32]byte)(private.PublicKey().Bytes()), (*[32]byte)(private.Bytes())); opened {
+				return FileKey(key), nil
+			}
 		}
 	}
 	return FileKey{}, failure

@@ -60,6 +60,9 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	if b.Site != p.site {
 		return fmt.Errorf("it is a phone of the site %s, and those before it are of %s", kit.Code(b.Site), kit.Code(p.site))
 	}
+	if b.Kit.Extends(p.roster.Kit()) {
+		p.roster.TrustKit(b.Kit)
+	}
 	if err := p.roster.Merge(b.Roster); err != nil {
 		b.Damage = append(b.Damage, err.Error())
 	}

@@ -193,7 +193,7 @@ func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error 
 	defer close(s.done)
 	s.Kit = k
 	id, errID := folder.LoadIdentity(s.dir)
-	secret, errToken := token.In(s.dir).SignIn(token.NoRoster)
+	secret, errToken := token.In(s.dir).SignIn(token.NoRoster, k.Lineage().Changes())
 	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now()), folder.ForgetKitsMade(s.dir)); err != nil {
 		return err
 	}

@@ -29,6 +29,10 @@ func KeyFromKit(k *kit.Kit) KeySource {
 		return nil
 	}
 	return func(server trust.Server) (unlock.Key, error) {
+		if k.Succeeds(server) { // such as a backup from before the change
+			behind := k.Lineage().Changes() - server.Cert.Lineage.Changes()
+			return k.Dealer().Earlier[behind-1].Secret.KeyOf(server.Cert.Key), nil
+		}
 		return k.Dealer().Secret.KeyOf(server.Cert.Key), k.Matches(server)
 	}
 }
@@ -82,6 +86,7 @@ func (s *Server) WithdrawKey() error {
 		}
 	}
 	s.keyOnDisk.Store(false)
+	s.earlierSecretsUnlock.Store(false)
 	return nil
 }
 
@@ -104,6 +109,7 @@ func (s *Server) RestoreKey() error {
 		return err
 	}
 	s.keyOnDisk.Store(true)
+	s.earlierSecretsUnlock.Store(false)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store/cryptstore"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -39,6 +40,8 @@ type Server struct {
 	beneath   *diskstore.Store
 	throttle  func(bytes int)
 	keyOnDisk atomic.Bool
+
+	earlierSecretsUnlock atomic.Bool
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -84,7 +87,7 @@ func Init(dir string, k *kit.Kit) error {
 }
 
 // OpenServer opens a server's folder. If k is given it must be the site's kit. It then unlocks the folder, and makes a
-// replacement server of one that has no sound identity.
+// replacement server of one that has no sound identity, or whose identity is of an earlier kit.
 func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, error) {
 	switch {
 	case IsPhone(dir):
@@ -114,12 +117,15 @@ func (s *Server) identify(k *kit.Kit) error {
 	}
 	s.Public = id.WithoutSecrets()
 	s.keyOnDisk.Store(locked == nil)
+	s.earlierSecretsUnlock.Store(locked != nil && len(locked.ForEarlierKits) > 0)
 	switch {
 	case k == nil && locked != nil:
 		s.Locked = locked
 		return nil
 	case k == nil:
 		return s.openRecords(id)
+	case k.Succeeds(id.Server):
+		return s.takeUpKit(k)
 	}
 	if err := k.Matches(id.Server); err != nil {
 		return fmt.Errorf("%w; if the kit is the right one, give it an empty folder", err)
@@ -138,6 +144,11 @@ func (s *Server) replaceIdentity(k *kit.Kit) error {
 	id, err := k.NewIdentity(rand.Reader)
 	if err != nil {
 		return err
+	}
+	if k.Heritage != nil { // nothing says which kit's key the caches are under
+		if err := removeCaches(s.Dir); err != nil {
+			return err
+		}
 	}
 	s.Public = id.WithoutSecrets()
 	if err := s.openRecords(id); err != nil {
@@ -168,7 +179,7 @@ func (s *Server) Unlock(key unlock.Key) error {
 }
 
 func (s *Server) openRecords(id *kit.Identity) error {
-	st, err := decrypt(s.beneath, id.DiskKey())
+	st, err := decrypt(s.beneath, id.DiskKey(), id.EarlierDiskKeys()...)
 	if err != nil {
 		return fmt.Errorf("%s belongs to another site, as %w; if the kit is the right one, give it an empty folder", s.Dir, err)
 	}
@@ -197,7 +208,7 @@ func ReadServer(dir string, source KeySource) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	st, err := decrypt(beneath, id.DiskKey())
+	st, err := decrypt(beneath, id.DiskKey(), id.EarlierDiskKeys()...)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), beneath.Close())
 	}
@@ -207,7 +218,7 @@ func ReadServer(dir string, source KeySource) (*Server, error) {
 }
 
 // Blank reports whether the store has no record. That needs no key.
-func (s *Server) Blank() bool { return len(s.beneath.List()) == 0 }
+func (s *Server) Blank() bool { return cryptstore.Blank(s.beneath) }
 
 // New reports whether the folder was made by Init, and has yet to open the site's first term.
 func (s *Server) New() bool { return NeverServed(s.Dir) }

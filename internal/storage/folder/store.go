@@ -37,20 +37,20 @@ func openFiles(path string, options diskstore.Options) (*diskstore.Store, error)
 	return diskstore.Open(path, options)
 }
 
-func decrypt(beneath *diskstore.Store, key [32]byte) (*Store, error) {
-	disk, err := cryptstore.Open(beneath, key)
+func decrypt(beneath *diskstore.Store, key [32]byte, earlier ...[32]byte) (*Store, error) {
+	disk, err := cryptstore.Open(beneath, key, earlier...)
 	if err != nil {
 		return nil, err
 	}
 	return &Store{Disk: disk, files: beneath, stopUpgrade: func() {}}, nil
 }
 
-// startUpgrade encrypts, in the background, whatever an earlier release left in the store.
+// startUpgrade encrypts, in the background, whatever an earlier release or an earlier kit left in the store.
 func (s *Store) startUpgrade(beneath *diskstore.Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		for s.Upgrade(ctx, beneath.PurgeNow) != nil {
+		for s.Upgrade(ctx, beneath.PurgeNow) != nil || s.Rekey(ctx, beneath.PurgeNow) != nil {
 			select {
 			case <-ctx.Done():
 				return

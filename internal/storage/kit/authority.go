@@ -1,6 +1,7 @@
 package kit
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
@@ -33,15 +34,14 @@ var (
 // A signer is a certificate with its key.
 type signer struct {
 	cert *x509.Certificate
-	key  *ecdsa.PrivateKey
+	key  crypto.Signer
 }
 
 // authority derives the site's root certificate. Its signature is deterministic, so every
 // replacement makes the same bytes.
-func (k *Kit) authority() (signer, error) {
-	key := p256(k.derive("tls authority"))
+func (k *Kit) authority(key crypto.Signer) (signer, error) {
 	template := caTemplate("Lifeboat site "+Code(k.Site()), 1)
-	template.SubjectKeyId = checksum(must(key.PublicKey.Bytes())) // pinned here, as Go's default has changed before
+	template.SubjectKeyId = checksum(pointOf(key.Public())) // pinned here, as Go's default has changed before
 	template.PermittedDNSDomainsCritical = true
 	template.PermittedDNSDomains = slices.Clone(privateDomains)
 	for _, cidr := range privateRanges {
@@ -62,6 +62,8 @@ func (k *Kit) authority() (signer, error) {
 // constraints, because Java, among others, does not read those of a root.
 func (s signer) intermediate(name string, key *ecdsa.PrivateKey) (signer, error) {
 	template := caTemplate(name, 0)
+	keyID := sha256.Sum256(pointOf(key.Public()))
+	template.SubjectKeyId = keyID[:20] // pinned too, since a later kit must make the same bytes again
 	template.PermittedDNSDomainsCritical = true
 	template.PermittedDNSDomains = s.cert.PermittedDNSDomains
 	template.PermittedIPRanges = s.cert.PermittedIPRanges
@@ -77,8 +79,8 @@ func caTemplate(name string, below int) *x509.Certificate {
 }
 
 // issue signs a certificate for key. The serial number is a hash of what can differ between two of them.
-func (s signer) issue(template *x509.Certificate, key *ecdsa.PrivateKey) (signer, error) {
-	serial := sha256.Sum256(fmt.Append(must(key.PublicKey.Bytes()), template.NotBefore.Unix(), template.DNSNames, template.IPAddresses))
+func (s signer) issue(template *x509.Certificate, key crypto.Signer) (signer, error) {
+	serial := sha256.Sum256(fmt.Append(pointOf(key.Public()), template.NotBefore.Unix(), template.DNSNames, template.IPAddresses))
 	template.SerialNumber = new(big.Int).SetBytes(serial[:12])
 	der, err := x509.CreateCertificate(nil, template, s.cert, key.Public(), s.key) // nil: sign as in RFC 6979
 	if err != nil {
@@ -86,6 +88,12 @@ func (s signer) issue(template *x509.Certificate, key *ecdsa.PrivateKey) (signer
 	}
 	cert, err := x509.ParseCertificate(der)
 	return signer{cert, key}, err
+}
+
+// pointOf is the bytes of a P-256 public key.
+func pointOf(key crypto.PublicKey) []byte {
+	point, _ := key.(*ecdsa.PublicKey)
+	return must(point.Bytes())
 }
 
 // covers reports whether a root's name constraints admit a host name or address.

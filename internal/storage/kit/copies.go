@@ -12,7 +12,7 @@ import (
 )
 
 const page = `# LIFEBOAT KIT FOR %s
-# Site code %s, made on %s
+# Site code %s, %s
 #
 # Keep this page locked away, and not in the same tent as the server.
 # Whoever has it can make a server that the phones will hand their records to.
@@ -34,7 +34,15 @@ const page = `# LIFEBOAT KIT FOR %s
 
 // Printable returns the kit as a page for paper, with the steps to use it. Parse reads it too.
 func (k *Kit) Printable() []byte {
-	return fmt.Appendf(nil, page, k.Name, Code(k.Site()), time.Unix(k.Founded, 0).UTC().Format(time.DateOnly), k.Marshal())
+	return fmt.Appendf(nil, page, k.Name, Code(k.Site()), k.Origin(), k.Marshal())
+}
+
+// Origin tells a kit from the others of its site.
+func (k *Kit) Origin() string {
+	if k.Heritage != nil {
+		return fmt.Sprintf("kit number %d, agreed to as %s", k.Lineage().Changes()+1, k.ChangeCode())
+	}
+	return "made on " + time.Unix(k.Founded, 0).UTC().Format(time.DateOnly)
 }
 
 // PrintablePath is where Save puts the printable copy of a kit's file.

@@ -19,14 +19,16 @@ const identityMagic = "lifeboat identity 1\n"
 // ErrIdentityDamaged means that a server's identity file cannot be used. The kit makes a new one.
 var ErrIdentityDamaged = errors.New("the server's identity is damaged, or from a newer version; start it with its kit")
 
-// An Identity is what one server keeps of the kit. It cannot make another server.
+// An Identity is what one server keeps of the kit.
 type Identity struct {
 	Server     trust.Server
 	Authority  []byte   // the site's root certificate, DER
 	Issuer     []byte   // this server's own intermediate certificate, DER, with which it makes leaves
 	IssuerSeed [32]byte // the intermediate's key
 	LeafSeed   [32]byte // the key of every leaf
-	CopyKey    [32]byte // encrypts the site's continuous copies; the same on every server
+	CopyKey    [32]byte // encrypts the site's continuous copies; the same on every server of its kit
+	// EarlierKeys is the copy keys of the kits before its own, the latest first.
+	EarlierKeys [][32]byte `cbor:",omitempty"`
 }
 
 // NewIdentity makes a server of the site.
@@ -35,7 +37,8 @@ func (k *Kit) NewIdentity(random io.Reader) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{Server: server, CopyKey: k.copyKey()}
+	id := k.Keys()
+	id.Server = server.OfLaterKit(k.Site(), k.Lineage())
 	for _, seed := range [][]byte{id.IssuerSeed[:], id.LeafSeed[:]} {
 		if _, err := io.ReadFull(random, seed); err != nil {
 			return nil, err
@@ -44,19 +47,34 @@ func (k *Kit) NewIdentity(random io.Reader) (*Identity, error) {
 	return id, k.Certify(id)
 }
 
-func (k *Kit) copyKey() [32]byte { return [32]byte(k.derive("copy key")) }
+// Keys is an identity with only those keys that every server of the kit has.
+func (k *Kit) Keys() *Identity {
+	id := &Identity{CopyKey: [32]byte(k.derive("copy key"))}
+	if k.Heritage != nil {
+		id.EarlierKeys = k.Heritage.CopyKeys
+	}
+	return id
+}
 
 // Certify gives a server of the site its TLS certificates. Its keys stay as they are, so this can be done again.
 func (k *Kit) Certify(id *Identity) error {
-	root, err := k.authority()
+	if k.Heritage != nil {
+		return k.inheritTLS(id)
+	}
+	root, err := k.authority(p256(k.derive("tls authority")))
 	if err != nil {
 		return err
 	}
-	issuer, err := root.intermediate("Lifeboat server "+Code(id.Server.Cert.Key), p256(id.IssuerSeed[:]))
+	return root.certify(id, id.Server.Cert.Key)
+}
+
+// certify gives an identity this root, and an intermediate in the name of a server.
+func (s signer) certify(id *Identity, named trust.Key) error {
+	issuer, err := s.intermediate("Lifeboat server "+Code(named), p256(id.IssuerSeed[:]))
 	if err != nil {
 		return err
 	}
-	id.Authority = root.cert.Raw
+	id.Authority = s.cert.Raw
 	id.Issuer = issuer.cert.Raw
 	return nil
 }

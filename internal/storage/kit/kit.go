@@ -25,7 +25,7 @@ const (
 	MaxHosts = 8
 )
 
-// ErrWrongSite means that a kit is sound, but belongs to another site.
+// ErrWrongSite means that a kit is sound, but belongs to another site, or to another time in this one.
 var ErrWrongSite = errors.New("wrong kit")
 
 var hostName = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.){0,8}[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
@@ -37,6 +37,8 @@ type Kit struct {
 	Founded int64    // Unix seconds
 	Name    string   // the site's, for people
 	Hosts   []string // names and addresses that the authority covers, beyond the private ones
+	// Heritage is nil for a site's first kit.
+	Heritage *Heritage `cbor:"-"`
 }
 
 // New draws the kit of a new site. Hosts are only needed for public names or addresses.
@@ -58,6 +60,8 @@ func (k *Kit) validate() error {
 		return fmt.Errorf("a site's name must have 1 to %d bytes", MaxName)
 	case !utf8.ValidString(k.Name) || strings.ContainsFunc(k.Name, unicode.IsControl):
 		return errors.New("a site's name must be one line of text")
+	case !k.hasSoundHeritage():
+		return errors.New("no server of the site that this kit names has vouched for it")
 	case len(k.Hosts) > MaxHosts:
 		return fmt.Errorf("a kit can name at most %d hosts", MaxHosts)
 	}
@@ -88,13 +92,23 @@ func IsPractice(name string) bool { return strings.HasPrefix(name, practiceMark)
 // Root is the secret that signs, and revokes, the site's servers.
 func (k *Kit) Root() trust.Secret { return trust.Secret(ed25519.NewKeyFromSeed(k.derive("site key"))) }
 
-// Site is the key by which phones know the site.
-func (k *Kit) Site() trust.Key { return k.Root().Key() }
+// Site is the key by which phones know the site. It is that of the site's first kit.
+func (k *Kit) Site() trust.Key {
+	if k.Heritage != nil {
+		return k.Heritage.Site
+	}
+	return k.Root().Key()
+}
 
-// Matches fails with ErrWrongSite unless this is the kit of the server's site.
+// Matches fails with ErrWrongSite unless this is the kit that made a server.
 func (k *Kit) Matches(server trust.Server) error {
-	if k.Site() == server.Site {
+	switch {
+	case k.Root().Key() == server.Cert.Lineage.Kit(server.Site):
 		return nil
+	case k.Succeeds(server):
+		return fmt.Errorf("%w: it is newer than this server's; finish the change of kit, or start this server once with --kit", ErrWrongSite)
+	case k.Site() == server.Site:
+		return fmt.Errorf("%w: it has been replaced, and this server takes only the new one", ErrWrongSite)
 	}
 	return fmt.Errorf("%w: it is for the site %q (%s), and this folder belongs to %q (%s)",
 		ErrWrongSite, k.Name, Code(k.Site()), server.SiteName, Code(server.Site))

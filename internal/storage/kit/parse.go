@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ func Parse(text []byte) (*Kit, error) {
 		switch {
 		case err != nil:
 			problem = err
+		case found != nil && found.Seed != k.Seed && found.Site() == k.Site():
+			return nil, fmt.Errorf("this has two kits of the site %q; keep only the newer", k.Name)
 		case found != nil && found.Seed != k.Seed:
 			return nil, fmt.Errorf("this has the kits of two sites, %q (%s) and %q (%s); keep only one",
 				found.Name, Code(found.Site()), k.Name, Code(k.Site()))
@@ -107,15 +110,33 @@ func readRows(code string) (*Kit, error) {
 		}
 		code = code[at+rowLength:]
 
-		k := new(Kit)
-		rest, err := cbor.UnmarshalFirst(body, k)
-		if err != nil || len(rest) < sumBytes {
-			continue
-		}
-		if bytes.HasPrefix(rest, checksum(body[:len(body)-len(rest)])) {
+		k, err := decodeBody(body)
+		if err == nil {
 			return k, nil
 		}
-		break
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		}
 	}
 	return nil, errIncomplete
+}
+
+// heritageOpening begins every heritage: an array of four, and then a string of 32 bytes.
+const heritageOpening = "\x84\x58\x20"
+
+// decodeBody reads a kit, its heritage if it has one, and their checksum. It gives io.ErrUnexpectedEOF if more rows are needed.
+func decodeBody(body []byte) (*Kit, error) {
+	k := new(Kit)
+	isSum := func(rest []byte) bool { return bytes.HasPrefix(rest, checksum(body[:len(body)-len(rest)])) }
+	rest, err := cbor.UnmarshalFirst(body, k)
+	if err == nil && !isSum(rest) && bytes.HasPrefix(rest, []byte(heritageOpening)) {
+		rest, err = cbor.UnmarshalFirst(rest, &k.Heritage)
+	}
+	switch {
+	case err != nil || len(rest) < sumBytes:
+		return nil, io.ErrUnexpectedEOF
+	case !isSum(rest):
+		return nil, errIncomplete
+	}
+	return k, nil
 }

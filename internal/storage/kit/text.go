@@ -39,6 +39,9 @@ var (
 // Marshal returns the kit's file: a title, then rows of code that each end in their own check.
 func (k *Kit) Marshal() []byte {
 	body := must(cbor.Marshal(k))
+	if k.Heritage != nil {
+		body = append(body, must(cbor.Marshal(k.Heritage))...)
+	}
 	body = append(body, checksum(body)...)
 	body = append(body, make([]byte, (rowBytes-len(body)%rowBytes)%rowBytes)...)
 	text := fmt.Appendf(nil, "Lifeboat kit %s  # %s\n", version, k.Name)

@@ -20,8 +20,9 @@ const (
 const NoRoster = -1
 
 // SignIn makes the token of a browser that has shown the kit, on a server that knows of so many sign-outs of every console.
-func (s Store) SignIn(signOuts int) (secret string, err error) {
-	return s.issue(Token{Name: KitSession, Role: Operator, SignIn: true, SignOuts: signOuts})
+// It is told how many changes led to that kit.
+func (s Store) SignIn(signOuts, kitChanges int) (secret string, err error) {
+	return s.issue(Token{Name: KitSession, Role: Operator, SignIn: true, SignOuts: signOuts, KitChanges: kitChanges})
 }
 
 // SignOutAll stores the request that every sign-in or token of a name should end, though only another folder may have it.

@@ -63,6 +63,8 @@ type Token struct {
 	SignIn bool `json:"sign_in,omitempty"`
 	// SignOuts is how many times every console had been signed out, as far as the server knew at a sign-in.
 	SignOuts int `json:"sign_outs,omitempty"`
+	// KitChanges is how many times the kit had been changed before the one that a sign-in showed.
+	KitChanges int `json:"kit_changes,omitempty"`
 	// WholeName is set in a revocation that stands for every earlier file of its name, on any server.
 	WholeName bool `json:"whole_name,omitempty"`
 	// These two are in the file's name.

@@ -55,24 +55,22 @@ func Sign(s Statement, server trust.Server) ([]byte, error) {
 		return nil, err
 	}
 	signature := server.Secret.Sign(purpose, text)
-	return json.Marshal(envelope{Statement: text, Signature: signature[:], Server: server.Cert.Key[:], KitsWord: server.Cert.Signature[:]})
+	return json.Marshal(envelope{Statement: text, Signature: signature[:], Server: server.Cert.Key[:], KitsWord: server.Cert.Proof()})
 }
 
-// Open checks that a server of the site signed a statement, and returns it with that server's key.
-func Open(signed []byte, site trust.Key) (Statement, trust.Key, error) {
+// Open checks that a server of the site signed a statement, and returns it with that server's certificate.
+func Open(signed []byte, site trust.Key) (Statement, trust.Cert, error) {
 	var e envelope
 	if err := json.Unmarshal(signed, &e); err != nil {
-		return Statement{}, trust.Key{}, ErrStranger
+		return Statement{}, trust.Cert{}, ErrStranger
 	}
-	var cert trust.Cert
+	cert := trust.CertOf(e.Server, e.KitsWord)
 	var signature trust.Signature
-	copy(cert.Key[:], e.Server)
-	copy(cert.Signature[:], e.KitsWord)
 	copy(signature[:], e.Signature)
 	if !cert.From(site) || !cert.Key.Signed(purpose, e.Statement, signature) {
-		return Statement{}, trust.Key{}, ErrStranger
+		return Statement{}, trust.Cert{}, ErrStranger
 	}
 	var s Statement
 	err := json.Unmarshal(e.Statement, &s)
-	return s, cert.Key, err
+	return s, cert, err
 }

@@ -20,7 +20,7 @@ func TestOnlyTheSitesOwnWordIsBelieved(t *testing.T) {
 	statement := about.Statement{Site: "<Ridge & Vale>", Release: about.Release{Version: "abc"}}
 	signed, _ := about.Sign(statement, ours)
 	got, server, err := about.Open(signed, ours.Site)
-	if err != nil || got.Site != statement.Site || server != ours.Cert.Key {
+	if err != nil || got.Site != statement.Site || server != ours.Cert {
 		t.Errorf("got %+v, %v", got, err)
 	}
 

@@ -42,6 +42,8 @@ type Bundle struct {
 	Shares []share.Share `cbor:"-"`
 	// Carried is the writes that it holds for other phones.
 	Carried []stretch.Stretch `cbor:"-"`
+	// Kit is the one that is in force on it.
+	Kit trust.Lineage `cbor:"-"`
 }
 
 // contents is what a file holds.
@@ -49,6 +51,7 @@ type contents struct {
 	_       struct{} `cbor:",toarray"`
 	History history
 	Carried []stretch.Stretch
+	Kit     trust.Lineage
 }
 
 // history is all that a file of version 2 holds.
@@ -61,7 +64,7 @@ type history struct {
 // Of reads everything from a phone.
 func Of(p *phone.Phone) Bundle {
 	status := p.Status()
-	b := Bundle{Site: status.Site, Self: status.Self, Roster: p.Roster().Beyond(nil), Damage: status.Damage}
+	b := Bundle{Site: status.Site, Self: status.Self, Roster: p.Roster().Beyond(nil), Damage: status.Damage, Kit: p.Roster().Kit()}
 	for _, it := range slices.Concat(p.RunStore().Items(), p.RunStore().Withheld()) {
 		if r, err := p.RunStore().Read(it); err == nil {
 			b.Runs = append(b.Runs, r)
@@ -98,7 +101,7 @@ func Of(p *phone.Phone) Bundle {
 
 // Marshal returns what a rescue file locks: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
-	body := pack.Encode(contents{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried})
+	body := pack.Encode(contents{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried, Kit: b.Kit})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
@@ -112,6 +115,7 @@ func Parse(file []byte) (Bundle, error) {
 		if ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil {
 			b := c.History.Bundle
 			b.Shares, b.Carried = c.History.Shares, c.Carried
+			b.Kit = c.Kit
 			return b, nil
 		}
 	}

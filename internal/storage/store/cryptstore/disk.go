@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lifeboat/internal/storage/store"
 )
@@ -32,20 +33,32 @@ var ErrWrongKey = errors.New("its records are encrypted with another key")
 type Disk struct {
 	inner     store.Store
 	encrypted *Store
+	earlier   []*Store // for the secrets of earlier kits, which only read
+	rekeying  atomic.Bool
 
 	mu        sync.RWMutex
 	plain     map[string]bool // the keys that have an unencrypted record
 	upgrading bool            // as it was at Open
+	reading   string          // the record that Rekey is reading, unless it has changed since
 }
 
-// Open wraps a store, and fails with ErrWrongKey rather than take every record for a damaged one.
-func Open(inner store.Store, secret [32]byte) (*Disk, error) {
+// Open wraps a store, and fails with ErrWrongKey rather than take every record for a damaged one. Records under any of the
+// earlier secrets are given too.
+func Open(inner store.Store, secret [32]byte, earlier ...[32]byte) (*Disk, error) {
 	d := &Disk{inner: inner, encrypted: New(inner, secret), plain: map[string]bool{}}
+	for _, secret := range earlier {
+		d.earlier = append(d.earlier, New(inner, secret))
+	}
+	if len(earlier) > 0 {
+		_, err := d.encrypted.Get(rekeyedKey)
+		d.rekeying.Store(err != nil)
+	}
 	var samples []string
 	for key := range inner.List() {
 		switch _, encrypted := outerKey(key); {
 		case key == upgradingKey:
 			d.upgrading = true
+		case key == rekeyedKey:
 		case !encrypted:
 			d.plain[key] = true
 		case len(samples) < keyTrials && strings.HasPrefix(key, encryptedPrefix):
@@ -67,7 +80,7 @@ func (d *Disk) fits(keys []string) bool {
 	refused := false
 	for _, key := range keys {
 		if sealed, err := d.inner.Get(key); err == nil {
-			if _, err := d.encrypted.open(key, sealed); err == nil {
+			if _, _, err := d.open(key, sealed); err == nil {
 				return true
 			}
 			refused = true
@@ -116,7 +129,7 @@ func (d *Disk) Get(key string) ([]byte, error) {
 	if d.isPlain(key) {
 		plain, errPlain = d.inner.Get(key)
 	}
-	if value, err := d.encrypted.Get(encryptedPrefix + key); !errors.Is(err, store.ErrMissing) {
+	if value, err := d.get(encryptedPrefix + key); !errors.Is(err, store.ErrMissing) {
 		return value, err
 	}
 	return plain, errPlain
@@ -135,6 +148,7 @@ func (d *Disk) Put(key string, value []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inner.Put(inner, sealed)
+	d.noteChange(inner)
 	d.dropPlain(key)
 }
 
@@ -144,6 +158,7 @@ func (d *Disk) Delete(key string) {
 	defer d.mu.Unlock()
 	d.dropPlain(key) // first, so that no crash uncovers an older value
 	d.inner.Delete(encryptedPrefix + key)
+	d.noteChange(encryptedPrefix + key)
 	if damaged, isRemains := store.RemainsOf(key); isRemains {
 		d.inner.Delete(store.RemainsKey(encryptedPrefix + damaged))
 	}
@@ -164,7 +179,7 @@ func (d *Disk) List() map[string]int {
 		key, encrypted := outerKey(inner)
 		if encrypted {
 			list[key] = max(0, length-added)
-		} else if _, hidden := list[key]; !hidden && inner != upgradingKey {
+		} else if _, hidden := list[key]; !hidden && inner != upgradingKey && inner != rekeyedKey {
 			list[key] = length
 		}
 	}

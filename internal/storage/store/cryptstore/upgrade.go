@@ -22,10 +22,19 @@ func (d *Disk) Upgrade(ctx context.Context, purge func(context.Context) error) e
 	d.mu.RLock()
 	keys := slices.Sorted(maps.Keys(d.plain))
 	d.mu.RUnlock()
+	if err := d.rewrite(ctx, keys, d.encrypt, purge); err != nil {
+		return err
+	}
+	d.inner.Delete(upgradingKey)
+	return nil
+}
+
+// rewrite calls replace for each key, with syncs between, and then purges the old values.
+func (d *Disk) rewrite(ctx context.Context, keys []string, replace func(key string) (int, error), purge func(context.Context) error) error {
 	var unreadable error
 	unsynced := 0
 	for _, key := range keys {
-		size, err := d.encrypt(key)
+		size, err := replace(key)
 		unreadable = cmp.Or(unreadable, err)
 		if unsynced += size; unsynced >= upgradeStep {
 			unsynced = 0
@@ -34,11 +43,7 @@ func (d *Disk) Upgrade(ctx context.Context, purge func(context.Context) error) e
 			}
 		}
 	}
-	if err := cmp.Or(d.Sync(), purge(ctx), unreadable, store.Unread(d.inner)); err != nil {
-		return err
-	}
-	d.inner.Delete(upgradingKey)
-	return nil
+	return cmp.Or(d.Sync(), purge(ctx), unreadable, store.Unread(d.inner))
 }
 
 // encrypt replaces one unencrypted record, and gives its size. One that cannot be read is left as it is.

@@ -1,0 +1,69 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// A kit is changed with the agreement of phones. A thief with the old kit can enrol phones of his own, so only senior ones
+// count: those that were enrolled before he could have begun. He can revoke phones too, so a revoked one still counts
+// towards how many must agree.
+
+// SeniorAfter is how long a phone must have been enrolled before a server counts its agreement, unless it was among the site's first.
+const SeniorAfter = 3 * 24 * time.Hour
+
+// An Agreement is one phone's word that its user has typed a new kit's code.
+type Agreement struct {
+	_         struct{} `cbor:",toarray"`
+	Phone     event.PhoneID
+	Signature trust.Signature
+}
+
+// Agree signs a code with a phone's key.
+func Agree(phone trust.Secret, site trust.Key, code trust.KitCode) Agreement {
+	return Agreement{Phone: IDOf(phone.Key()), Signature: phone.Sign(trust.ForKitAgreement, slices.Concat(site[:], code[:]))}
+}
+
+// AgreementsNeeded is three, or most of a site's senior phones if that is fewer.
+func AgreementsNeeded(seniors int) int { return min(event.SafeCopies, seniors/2+1) }
+
+// CountPhones is how many enrolments pass a test, revoked or not.
+func (r *Roster) CountPhones(test func(Member) bool) (n int) {
+	for _, m := range r.members {
+		if m.Line == m.Phone && test(m) {
+			n++
+		}
+	}
+	return n
+}
+
+// Counted is those of some agreements that are to a code, by senior phones that are not revoked. Each phone counts once.
+func (r *Roster) Counted(agreements []Agreement, code trust.KitCode, senior func(Member) bool) (counted []Agreement) {
+	seen := map[event.PhoneID]bool{}
+	for _, a := range agreements {
+		m, listed := r.Member(a.Phone)
+		if !listed || m.Revoked || !senior(m) || seen[m.Phone] {
+			continue
+		}
+		if m.Key.Signed(trust.ForKitAgreement, slices.Concat(r.site[:], code[:]), a.Signature) {
+			seen[m.Phone] = true
+			counted = append(counted, a)
+		}
+	}
+	return counted
+}
+
+// SeniorAt is a server's test of a phone, at a time in Unix milliseconds. It goes by what the roster says. A phone makes a
+// test of its own, which a forged roster cannot pass.
+func (r *Roster) SeniorAt(now int64) func(Member) bool {
+	return func(m Member) bool {
+		amongFirst := m.Early && (!r.Begun() || m.Record.Before(r.begun))
+		return amongFirst || m.Joined <= now-SeniorAfter.Milliseconds()
+	}
+}
+
+// Begun reports whether the site is known to have enrolled its first phones, and started work.
+func (r *Roster) Begun() bool { return r.begun != event.Position{} || len(r.unlinked) > 0 }

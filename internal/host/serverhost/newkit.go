@@ -1,0 +1,48 @@
+package serverhost
+
+import (
+	"context"
+	"fmt"
+
+	"lifeboat/internal/core/report"
+	"lifeboat/internal/storage/kit"
+)
+
+// A NewKit ends Run when the server is to take up a later kit. Its caller must then open the folder again, with that kit.
+// Every part of a host has the old identity, so they all start afresh, as at any restart.
+type NewKit struct{ Kit *kit.Kit }
+
+func (NewKit) Error() string { return "the server is starting again with its new kit" }
+
+// TakeUpKit has Run end with NewKit.
+func (h *Host) TakeUpKit(k *kit.Kit) { h.restart(NewKit{k}) }
+
+// untilNewKit is a context that also ends at TakeUpKit.
+func (h *Host) untilNewKit(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(h.restarting, cancel)
+	return ctx, cancel
+}
+
+// kitWarnings says what an earlier kit can still do.
+func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
+	switch {
+	case status == nil:
+		return nil
+	case !status.InForce:
+		return []string{"The change of kit is not finished, or no phone has told this server that it is, so the old kit may still make a server. " +
+			"Finish it with the new kit, in the console or with `lifeboat kit change`."}
+	case len(status.Lagging) > 0:
+		warnings = append(warnings, fmt.Sprintf("Phones that may still trust the old kit: %d. Open the app on each, and if it stays listed, type the code %s there.",
+			len(status.Lagging), status.Code))
+	}
+	if h.earlierKitOpensDisk() {
+		warnings = append(warnings, "The old kit can still open this server's disk. That ends once the records are encrypted again, and "+
+			"every phone has connected or a day has passed in which no further phone has.")
+	}
+	return warnings
+}
+
+func (h *Host) earlierKitOpensDisk() bool {
+	return h.folder.EarlierSecretsUnlock() || h.folder.Store.Rekeying()
+}
