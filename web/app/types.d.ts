@@ -330,6 +330,8 @@ export interface Calls {
   dismiss(id: string): void;
   /** The file, in base 64. */
   rescue(): string;
+  isKitCode(typed: string): boolean;
+  agreeToKit(code: string): void;
   /** The newest of each server, the newest first. */
   checkpoints(): { code: string; time: number }[];
   /** The file for the site's servers, in base 64. */

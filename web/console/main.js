@@ -7,6 +7,7 @@ import { headings } from "./headings.js";
 import { closeMission } from "./screens/closing.js";
 import { enrol } from "./screens/enrol.js";
 import { handOver } from "./screens/handover.js";
+import { kitChange } from "./screens/kit.js";
 import { missingScreen } from "./screens/missing.js";
 import { overview } from "./screens/overview.js";
 import { patients } from "./screens/patients.js";
@@ -28,6 +29,7 @@ const screens = {
   "#overview": ["Overview", overview],
   "#phones": ["Phones", phones],
   "#servers": ["Servers", servers],
+  "#kit": ["", kitChange],
   "#enrol": ["Enrol", enrol],
   "#patients": ["Patients", patients],
   "#report": ["Daily report", dailyReport],

@@ -27,6 +27,7 @@
  * @property {{own: boolean, behind: number}[]} mirrors
  * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
  * @property {KnownServer[] | null} servers
+ * @property {{code: string, changes: number, in_force: boolean, lagging: string[]}} [kit]
  * @property {Checkpoint | null} checkpoint
  * @property {Role} role
  * @property {Rehearsals} rehearsals
@@ -170,6 +171,15 @@
  * @property {import("../common/dom.js").Child} [before]
  * @property {(status: Status) => Promise<HTMLElement> | HTMLElement} live
  * @property {import("../common/dom.js").Child} [after]
+ */
+
+/**
+ * How far a new kit is agreed to. The lists are of phones' names.
+ * @typedef {object} KitPoll
+ * @property {number} needed
+ * @property {string[]} agreed
+ * @property {string[]} eligible
+ * @property {string[]} too_new
  */
 
 export {};

@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"slices"
-
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/pack"
@@ -41,13 +39,6 @@ func (p *Phone) KitAgreed() *trust.KitCode { return p.agreed }
 
 // KitInForce is the code of the kit that the phone follows. It is zero for the site's first.
 func (p *Phone) KitInForce() trust.KitCode { return p.codeOf(p.roster.Kit()) }
-
-// KitInDoubt reports whether the phone's server says that the kit has changed, and the phone has yet to be convinced.
-func (p *Phone) KitInDoubt() bool {
-	l := p.link
-	return l != nil && l.server != nil && l.server.Lineage != p.roster.Kit() &&
-		slices.ContainsFunc(p.roster.KitChanges(), func(act roster.Act) bool { return act.Change.KitChange.Lineage == l.server.Lineage })
-}
 
 func (p *Phone) codeOf(kit trust.Lineage) trust.KitCode {
 	if kit == "" {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ecdh"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,14 +26,6 @@ var (
 	takenKind       = wire.Encode(&wire.Taken{})[0]
 )
 
-// handoverKey is the one that all of a site's servers have. Only holders use it here.
-func (w *World) handoverKeys() []*ecdh.PrivateKey {
-	if w.native == "" {
-		return nil
-	}
-	return []*ecdh.PrivateKey{must(w.root.X25519())}
-}
-
 // accountCarried brings the record up to date with the stretches that are durable. Those that are new come first, since
 // they may replace those that have gone.
 func (d *disk) accountCarried() {
@@ -51,7 +42,7 @@ func (d *disk) accountCarried() {
 		}
 		if s.Locked != nil {
 			d.world.reach(CarriedLocked)
-			s = must(s.Unlock(d.world.handoverKeys()...))
+			s = must(s.Unlock(d.world.everyHandoverKey()...))
 		}
 		d.truth.Carry(key, must(s.Unpack()).Events)
 	}

@@ -24,6 +24,7 @@ const (
 	FileReceived    Case = "a server took in a handover file"
 	AllKept         Case = "a phone that keeps everything was held to that"
 	ActOutlived     Case = "an operator's act was demanded of a later server"
+	KitChanged      Case = "the kit was changed"
 	ListFollowed    Case = "an app followed the list of charts"
 	MissionClosed   Case = "the mission was closed"
 	ErasedAtClose   Case = "a phone erased itself at the close"
@@ -48,7 +49,7 @@ const (
 var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
-	ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
+	KitChanged, ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
 	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, Converted, AuthorSpared, WriteSeen, HeardChecked, ViewsDemanded,
 }
 

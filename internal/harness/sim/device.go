@@ -23,6 +23,7 @@ type device struct {
 	ward  string
 	cfg   phone.Config
 	id    event.PhoneID
+	key   trust.Secret
 	disk  *disk
 	app   *client // nil once the phone is lost
 	radio
@@ -52,7 +53,8 @@ func (w *World) newDevice(name, ward string, site trust.Key) *device {
 	st := memstore.New()
 	key := make([]byte, 32)
 	must(w.keys.Read(key))
-	d.id = roster.IDOf(must(trust.NewSecret(repeat(key))).Key())
+	d.key = must(trust.NewSecret(repeat(key)))
+	d.id = roster.IDOf(d.key.Key())
 	d.disk = w.newDisk(name, d.id, st)
 	w.record.Fail(phone.Create(st, wire.Invitation{Site: site}, repeat(key)))
 	w.record.Fail(st.Sync())

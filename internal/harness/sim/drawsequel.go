@@ -11,7 +11,7 @@ import (
 func sequel(seed uint64, phones int) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 8)), phones: phones}
 	if a.IntN(3) > 0 {
-		return ""
+		return kitSequel(seed, phones)
 	}
 	a.say("site_recovers\napp_opens %s", pick(a, "all", a.some()))
 	a.mishaps(4 + a.IntN(12))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/harness/drill/scenario"
 )
@@ -23,8 +24,10 @@ func (w *World) expect(l line) error {
 func (w *World) factsOf(subject string) (map[string]any, error) {
 	if phones, err := scenario.ParseSelector(subject); err == nil {
 		var local, stamped, copied, carried, locked, converted, seen, silent int
+		follow := map[string]bool{}
 		for _, n := range phones.List(len(w.phones)) {
 			status := w.phones[n].app.engine.Status()
+			follow[w.nameOfKit(w.phones[n].app.engine.Roster().Kit())] = true
 			local += status.Local
 			stamped += status.Stamped
 			copied += status.Copied
@@ -40,7 +43,7 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		}
 		return map[string]any{
 			"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked,
-			"converted": converted, "seen": seen, "silent": silent,
+			"converted": converted, "seen": seen, "silent": silent, "kit": strings.Join(slices.Sorted(maps.Keys(follow)), "+"),
 		}, nil
 	}
 	m := w.machine(subject)
@@ -57,6 +60,7 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
 		"counted": m.leader.core.Snapshot().Counted().Len(), "checkpoint": verdict, "signed_for": earlier.Events,
 		"pending": len(status.Pending), "stale": status.Stale, "from_holders": status.FromHolders, "hubs": m.leader.committed().Exposure().Hubs,
+		"kit":   w.nameOfKit(m.leader.core.Roster().Kit()),
 		"coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)
 }

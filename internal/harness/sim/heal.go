@@ -33,6 +33,9 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.quiet); err != nil {
 		return err
 	}
+	if err := w.waitFor(patience, w.followKit); err != nil {
+		return err
+	}
 	if err := w.waitFor(patience+w.scrubRound(), w.replenished); err != nil {
 		return err
 	}
@@ -133,7 +136,7 @@ func (w *World) replaceServer() {
 
 func (w *World) startBlank() *machine {
 	m := w.machine(fmt.Sprint("blank-", len(w.machines)))
-	m.format(w.root)
+	m.format(w.kits.inUse)
 	m.start()
 	return m
 }

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
@@ -43,8 +44,8 @@ func (m *machine) lead(founding bool) {
 	l.core = must(server.Open(m.disk, m.fileCache, server.Config{
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
-		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKeys: w.handoverKeys(),
-		Dealer: dealer,
+		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKeys: w.handoverKeys(m.id.Cert.Lineage),
+		Dealer: dealer, DirectoryKey: directory.Key{byte(m.id.Cert.Lineage.Changes())},
 	}, l.now()))
 	m.leader = l
 	l.drain = l.act

@@ -58,9 +58,9 @@ func (m *machine) life() *process {
 }
 
 // format gives the machine a blank disk, and a key made with a kit.
-func (m *machine) format(root trust.Secret) {
+func (m *machine) format(k *kit) {
 	m.waiting = false
-	m.id = must(trust.NewServer(root, "simulated", epoch, m.world.keys))
+	m.id = m.world.newServer(k)
 	m.disk = m.world.newDisk(m.name, 0, memstore.New())
 	m.fileCache = memstore.NewFileCache()
 }
@@ -71,11 +71,18 @@ func (m *machine) start() {
 	if m.waiting {
 		m.world.logf("%s stands by", m.name)
 		m.calledSince = m.world.now
-	} else if better := m.outrankedBy(roster.Load(m.disk, m.id.Site), peer.Standing{}); better != nil {
+	} else if better := m.outrankedBy(m.storedRoster(), peer.Standing{}); better != nil {
 		m.follow(better)
 	} else {
 		m.lead(false)
 	}
+}
+
+// storedRoster is the roster on the machine's disk, as its server will see it.
+func (m *machine) storedRoster() *roster.Roster {
+	known := roster.Load(m.disk, m.id.Site)
+	known.TrustKit(m.id.Cert.Lineage)
+	return known
 }
 
 func (m *machine) follow(other *machine) {
@@ -155,12 +162,12 @@ func (m *machine) tick() {
 // hears reports whether another machine answers that it is leading, and may be believed.
 func (m *machine) hears(other *machine, known *roster.Roster) bool {
 	return other != m && other.leader != nil && other.leader.paused == 0 && !m.stranger && !other.stranger && other.disk.full == 0 &&
-		m.world.reaches(&m.radio, &other.radio) && !known.ServerRevoked(other.id.Cert.Key)
+		m.world.reaches(&m.radio, &other.radio) && !known.Shuns(other.id.Cert)
 }
 
 func (m *machine) outrankedBy(known *roster.Roster, own peer.Standing) (best *machine) {
 	for _, other := range m.world.machines {
-		if m.hears(other, known) && other.leader.standing().Outranks(own) {
+		if m.hears(other, known) && (other.id.Cert.Lineage.Changes() > m.id.Cert.Lineage.Changes() || other.leader.standing().Outranks(own)) {
 			best = other
 			own = other.leader.standing()
 		}

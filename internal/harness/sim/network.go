@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/trust"
 )
 
 const retryStuckEvery = 4 * tickEvery
@@ -35,6 +36,8 @@ func (w *World) reaches(a, b *radio) bool {
 
 // A link is one connection. Like TCP it keeps its order, and holds messages up while there is no route.
 type link struct {
+	followedAtDial trust.Lineage // the kit that was in force on the client when it dialled
+
 	world    *World
 	conn     server.Conn
 	client   *client
@@ -69,7 +72,7 @@ type packet struct {
 
 func (w *World) connect(c *client, l *leader) *link {
 	l.lastConn++
-	k := &link{world: w, conn: l.lastConn, client: c, leader: l, opened: w.now, asks: map[uint32]bool{}}
+	k := &link{world: w, conn: l.lastConn, client: c, leader: l, opened: w.now, asks: map[uint32]bool{}, followedAtDial: c.engine.Roster().Kit()}
 	cutOff := func() bool { return !w.reaches(c.radio, &l.machine.radio) }
 	k.up = pipe{world: w, radio: c.radio, stuck: cutOff, abandoned: func() bool { return l.ended || c.link != k }}
 	k.down = k.up

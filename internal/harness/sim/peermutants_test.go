@@ -10,11 +10,14 @@ import (
 	"lifeboat/internal/harness/sim/check"
 )
 
-// Each of these turns off one rule of copying between phones, or of the live view. Its story must then end with a finding that has some words.
-var peerMutants = []struct {
+// A storyMutant turns off one rule. Its story must then end with a finding that has some words.
+type storyMutant struct {
 	name, story, finding string
 	edits                []edit
-}{
+}
+
+// Each of these turns off one rule of copying between phones, or of the live view.
+var peerMutants = []storyMutant{
 	{"one holder is enough", "copies-on-a-clone-count-once", check.ErrHidden.Error(), []edit{{"core/mesh/copies.go", "held, event.SafeCopies,", "held, event.SafeCopies-1,"}}},
 	{"one ward is enough", "copies-need-two-wards", check.ErrHidden.Error(), []edit{{"core/mesh/copies.go", "copiedWards = 2", "copiedWards = 1"}}},
 	{"a hub is believed about its holders", "copies-are-not-taken-on-a-hubs-word", check.ErrHidden.Error(), []edit{{"core/mesh/parcel.go", "if !hmac.Equal(", "if false && !hmac.Equal("}}},
@@ -58,8 +61,10 @@ var peerMutants = []struct {
 	}},
 }
 
-func TestTurningOffARuleOfCopyingIsCaught(t *testing.T) {
-	for _, mutant := range peerMutants {
+func TestTurningOffARuleOfCopyingIsCaught(t *testing.T) { catchByStories(t, peerMutants) }
+
+func catchByStories(t *testing.T, mutants []storyMutant) {
+	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			overlay := overlayOf(t, mutant.edits)
 			if *mutantSeeds == 0 {

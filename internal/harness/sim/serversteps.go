@@ -50,6 +50,9 @@ var siteSteps = map[scenario.Action]func(*World, line){
 	"operator_makes_token":     (*World).recordToken,
 	"operator_revokes_token":   (*World).recordToken,
 	"operator_cancels_slip":    (*World).cancelSlip,
+	"kit_issued":               kitStep(func(m *machine, k *kit) { m.issueKit(k) }),
+	"kit_taken_up":             kitStep((*machine).takeUpKit),
+	"kit_finished":             kitStep((*machine).finishKitChange),
 	"operator_sets":            (*World).set,
 	"operator_accepts_review":  (*World).acceptReview,
 	"operator_dismisses_acts":  (*World).dismissActs,
@@ -70,7 +73,11 @@ func (m *machine) startStep(l line) {
 		m.disk = w.diskFrom(img, m.name, 0)
 		m.fileCache = img.fileCache.Clone()
 	case name != "own" || m.disk == nil:
-		m.format(w.root)
+		k := w.kits.inUse
+		if named := w.kits.byName[l.options["kit"]]; named != nil && named.issued {
+			k = named
+		}
+		m.format(k)
 	}
 	m.offset = w.noteClock(l.duration("clock_offset", 0), false)
 	w.skewed = w.skewed || m.offset != 0
@@ -134,7 +141,7 @@ func (m *machine) revoke(line) {
 
 func (w *World) revokeServer(key trust.Key) {
 	w.asOperator(func(chief *leader) error {
-		err := chief.core.RevokeServer(w.root, key)
+		err := chief.core.RevokeServer(w.kits.inUse.root, key)
 		if err == nil {
 			w.stolen[key] = true
 			w.harmed = true
@@ -146,7 +153,7 @@ func (w *World) revokeServer(key trust.Key) {
 // startForeign starts a server of another site, or one that shows this site's certificate without its key.
 func (m *machine) startForeign(l line) {
 	if w := m.world; !m.running() {
-		m.format(must(trust.NewSecret(w.keys)))
+		m.format(&kit{root: must(trust.NewSecret(w.keys))})
 		if l.options["cert"] == "copied" {
 			m.id.Site = w.root.Key()
 			m.id.Cert = w.machines[0].id.Cert

@@ -34,7 +34,8 @@ type World struct {
 	log    io.Writer
 	digest uint64
 
-	root     trust.Secret
+	root     trust.Secret // of the site's first kit
+	kits     kits
 	record   *check.Record
 	library  library
 	machines []*machine
@@ -83,6 +84,8 @@ func newWorld(s settings, log io.Writer) *World {
 	copy(seed[:], fmt.Sprint(s.seed))
 	w.keys = rand.NewChaCha8(seed)
 	w.root = must(trust.NewSecret(w.keys))
+	w.kits.inUse = &kit{root: w.root, issued: true}
+	w.kits.byName = map[string]*kit{firstKit: w.kits.inUse}
 	w.record = check.New(func() time.Duration { return w.now })
 	w.after(tickEvery, w.tick)
 	return w

@@ -16,7 +16,7 @@ func (m *machine) prepareStandby(line) {
 	if m.running() {
 		return
 	}
-	m.format(m.world.root)
+	m.format(m.world.kits.inUse)
 	m.standbyDisk = m.disk
 	m.world.asOperator(func(chief *leader) error {
 		chief.core.MeetStandby(m.id.Cert.Key, "https://"+m.name, wire.Version, true)
@@ -43,7 +43,7 @@ func (m *machine) awaitCall() {
 		m.calledSince = w.now
 	}
 	led := 0
-	heard := m.outrankedBy(roster.Load(m.disk, m.id.Site), peer.Standing{})
+	heard := m.outrankedBy(m.storedRoster(), peer.Standing{})
 	if heard != nil {
 		led = heard.leader.core.PhonesInTouch()
 	}

@@ -122,7 +122,7 @@ func (w *World) Continue(story string) error {
 // found starts server A on a new site, and enrols the first phones.
 func (w *World) found() error {
 	first := w.machine("A")
-	first.format(w.root)
+	first.format(w.kits.inUse)
 	first.lead(true)
 	for n := range w.founders {
 		w.join(n)

@@ -78,6 +78,7 @@ func (c *client) checkNamedBefore(at event.Position) {
 // checkUp watches what a phone undertakes, and what it says to a server that was not made with the kit.
 func (k *link) checkUp(data []byte) {
 	k.client.noteUndertakings(data)
+	k.checkKit(data)
 	if k.leader.machine.stranger && !k.client.stranger {
 		k.world.record.Fail(check.SaysNothing(k.client.name, k.leader.machine.name, must(wire.Decode(data))))
 	}

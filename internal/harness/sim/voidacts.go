@@ -25,6 +25,8 @@ func (l *leader) answersForVoid(act roster.Act, standing server.Standing) bool {
 	case c.Revoke != 0:
 		m, listed := known.Member(c.Revoke)
 		return !listed || m.Revoked || dismissed
+	case c.KitChange != nil: // only a rival change can undo it
+		return known.Kit() != "" && !known.Kit().Extends(c.KitChange.Lineage) && !c.KitChange.Lineage.Extends(known.Kit())
 	case c.RevokeServer != nil || c.Cancel != nil || c.Token != nil && c.Token.Revoked:
 		return false // these stand, and so are among the acts
 	}

@@ -8,7 +8,6 @@ import (
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/kit"
-	"lifeboat/internal/storage/token"
 )
 
 // These routes are the steps of a change of kit, as control/kitchange.go describes them.
@@ -60,13 +59,6 @@ func (a *api) finishKitChange(w http.ResponseWriter, r *http.Request) error {
 	}
 	if !progress.Done {
 		return reply.JSON(w, http.StatusAccepted, progress)
-	}
-	if r.Header.Get("Authorization") == "" { // a browser, whose sign-in has just ended with the old kit
-		secret, err := a.tokenForKit(r.Context(), in.Kit)
-		if err != nil {
-			return err
-		}
-		token.Remember(w, secret)
 	}
 	return reply.JSON(w, http.StatusOK, progress)
 }

@@ -89,6 +89,10 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, words.ParseNumber)
 	case "readTime":
 		return call(argument, a.readTime)
+	case "isKitCode":
+		return call(argument, sure(isKitCode))
+	case "agreeToKit":
+		return call(argument, a.agreeToKit)
 	case "lookAt":
 		return call(argument, a.lookAt)
 	case "unknown":

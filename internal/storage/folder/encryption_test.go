@@ -158,7 +158,7 @@ func TestTheLongestVitalValueOutlivesItsRecordOnceEncrypted(t *testing.T) {
 }
 
 // The upgrade runs in the background, so each life is cut at another point of it, which the test does not choose.
-// The tests of cryptstore and diskstore cut at every step.
+// upgrade_steps_test.go cuts once, at every step.
 func TestEveryReleasesStoresAreEncryptedInPlaceThroughPowerCuts(t *testing.T) {
 	releases := must(filepath.Glob("../../harness/e2e/testdata/*/kit"))
 	if len(releases) < 4 {
@@ -183,21 +183,10 @@ func upgradeThroughPowerCuts(t *testing.T, dir string, k *kit.Kit) {
 		records[key] = must(before.Get(key))
 	}
 	storetest.Must(t, before.Close())
-	readable := func() []string {
-		for _, value := range records {
-			if len(value) < 48 {
-				continue // it may be there by chance
-			}
-			if found := filesWith(dir, value); found != nil {
-				return found
-			}
-		}
-		return nil
-	}
 	random := rand.New(rand.NewPCG(1, 2))
-	for life := 1; readable() != nil; life++ {
+	for life := 1; readableIn(dir, records) != nil; life++ {
 		if life > 300 {
-			t.Fatalf("%v still has readable records", readable())
+			t.Fatalf("%v still has readable records", readableIn(dir, records))
 		}
 		options := diskstore.Options{SyncDelay: time.Millisecond, Budget: 1 << 20}
 		var st *Store

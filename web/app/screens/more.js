@@ -13,6 +13,7 @@ import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
 import { reason, wardName } from "../words.js";
 import { handoverScreen } from "./handover.js";
+import { kitScreen } from "./kit.js";
 import { languagePicker } from "./language.js";
 import { sitesScreen } from "./sites.js";
 /** @import { Screen } from "../navigation.js" */
@@ -180,6 +181,7 @@ export function moreScreen(status, redraw) {
     ...warnings(status()),
     button(t("more.file"), () => open(sendAsFileScreen(status())), "wide"),
     button(t("sites.title"), () => open(sitesScreen(status)), "wide"),
+    button(t("kit.title"), () => open(kitScreen()), "quiet wide"),
     button(t("more.rescue"), () => open(rescueScreen(status())), "quiet wide"),
   ];
   return { title: t("tabs.more"), live: true, draw };

@@ -39,6 +39,7 @@ function kitCard() {
     h("p", {}, "Check both copies now and then. The server does not keep them."),
     form("Check it", check, kit.element),
     verdict,
+    h("p", {}, h("a", { href: "#kit" }, "Change the kit"), " if a copy is stolen or lost."),
   );
 }
 

@@ -55,11 +55,35 @@ function actions({ name, ward, revoked, retiring, written_off: undo }) {
   );
 }
 
+/** The names of the phones that are ticked, to be revoked together. @type {Set<string>} */
+const ticked = new Set();
+
+/** @param {Phone} phone */
+function nameWithTick({ name, revoked }) {
+  if (revoked) return name;
+  const onchange = () => (box.checked ? ticked.add(name) : ticked.delete(name));
+  // The label ties the box to its row, as a title does a button.
+  const box = h("input", { type: "checkbox", "aria-label": `Tick ${name}`, onchange });
+  box.checked = ticked.has(name);
+  return [box, " ", name];
+}
+
+async function revokeTicked() {
+  const names = [...ticked];
+  if (names.length === 0) return alert("Tick the phones to revoke first.");
+  if (!confirm(`Shut ${count(names.length, "phone")} out for good? This cannot be undone.\n\n${names.join(", ")}`))
+    return;
+  await call("POST", "revocations", { phones: names }).then(
+    () => ticked.clear(),
+    (/** @type {Error} */ error) => alert(error.message),
+  );
+}
+
 /** @returns {Screen} */
 export const phones = () => ({
   live(status) {
     const sorted = status.phones.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-    const rows = sorted.map((p) => [p.name, p.ward, state(p), p.online ? "Now" : lastContact(p), actions(p)]);
+    const rows = sorted.map((p) => [nameWithTick(p), p.ward, state(p), p.online ? "Now" : lastContact(p), actions(p)]);
     const advice = h(
       "p",
       { class: "quiet" },
@@ -68,7 +92,12 @@ export const phones = () => ({
     return h(
       "div",
       {},
-      card(count(rows.length, "phone"), advice, table(["Phone", "Ward", "State", "Last contact", ""], rows)),
+      card(
+        count(rows.length, "phone"),
+        advice,
+        table(["Phone", "Ward", "State", "Last contact", ""], rows),
+        h("p", {}, h("button", { type: "button", onclick: revokeTicked }, "Shut out the ticked phones")),
+      ),
     );
   },
   after: receiveCard(),

@@ -77,6 +77,7 @@ export function servers() {
       card(
         count(rows.length, "server"),
         h("p", { class: "quiet" }, advice),
+        h("p", {}, h("a", { href: "#kit" }, "Change the kit"), " if it may be in the wrong hands."),
         table(["Server", "State", "First seen", ""], rows),
       ),
     );
