@@ -29,6 +29,9 @@ func (d *Desk) Held() []HeldAct {
 	held := []HeldAct{}
 	for _, act := range d.heldActs() {
 		shutOut, _ := d.history.Roster.Member(act.Change.Revoke)
+		if !shutOut.Held {
+			shutOut = roster.Member{}
+		}
 		held = append(held, HeldAct{ID: act.Record, Act: d.describeVoid(act.Change), ShutOut: shutOut.Label})
 	}
 	return held

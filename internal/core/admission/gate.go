@@ -217,6 +217,15 @@ func (g *Gate) Member(c *clients.Session) (roster.Member, error) {
 	return member, nil
 }
 
+// IsOurs reports whether a client in the lobby has proved itself to be a phone or a server of the site that is not revoked.
+func (g *Gate) IsOurs(c *clients.Session) bool {
+	if g.Proof(c).Mirror != nil {
+		return g.CheckMirror(c) == nil
+	}
+	member, err := g.Member(c)
+	return err == nil && !member.Revoked
+}
+
 // GivenUp reports whether a client has been admitted on a later connection than this one.
 func (g *Gate) GivenUp(c *clients.Session, client *clients.Client) bool {
 	return c.Conn < *g.latest.Of(client)

@@ -34,6 +34,9 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 // takeFirstRoster merges what a client in the lobby has sent. While it has more to send, the first term waits.
 func (s *Server) takeFirstRoster(c *session, pieces []roster.Piece) error {
 	before, claimed := s.roster.Vector().Len(), s.members.gate.Proof(c).Roster
+	if slices.ContainsFunc(pieces, s.roster.Belated) && !s.members.gate.IsOurs(c) {
+		pieces = slices.DeleteFunc(pieces, s.roster.Belated)
+	}
 	err := s.mergeRoster(pieces)
 	if known := s.roster.Vector(); known.Len() > before {
 		s.terms.NoteRosterBatch(len(claimed.Minus(known)) > 0)

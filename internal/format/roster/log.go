@@ -166,7 +166,7 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 	fresh := p.Records[known:]
 	if len(l.records) == 0 {
 		opening := decode(fresh[0]).Open
-		if opening == nil || p.Term.Number() == 0 || verify && !opening.Cert.From(r.site) {
+		if opening == nil || p.Term.Number() == 0 || verify && (!opening.Cert.From(r.site) || r.usesUpTerms(p.Term, opening.Cert)) {
 			return 0, ErrForged
 		}
 		l.server = opening.Cert.Key

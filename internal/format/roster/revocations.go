@@ -8,6 +8,7 @@ import (
 // foldRevocations works out which servers are revoked, and what stays valid of their work. It is given the records that
 // revoke a server or change the kit.
 func (r *Roster) foldRevocations(acts []Act) {
+	r.outOfKit = map[trust.Key]bool{}
 	for _, act := range acts {
 		if act.Change.KitChange != nil {
 			r.noteKitChange(act)
@@ -61,6 +62,8 @@ func (r *Roster) endOfKit(kit trust.Lineage) (allowed Revocation, ended bool) {
 func (r *Roster) allowAtMost(server trust.Key, allowed Revocation) {
 	if before, revoked := r.revoked[server]; revoked {
 		allowed = Revocation{Positions: allowed.Positions.Intersect(before.Positions), Roster: allowed.Roster.Intersect(before.Roster)}
+	} else {
+		r.outOfKit[server] = true
 	}
 	r.revoked[server] = allowed
 }

@@ -17,6 +17,9 @@ import (
 //     nothing else may know of that one.
 //   - What it vouched for, or found forged or salvaged, counts for nothing. A sound server finds that out again.
 //
+// No void act of a server whose kit has been replaced is in force, not even one that ends a right. There is no end to the
+// servers that a thief could make with that kit.
+//
 // An act is held until an operator makes it again, or dismisses it.
 
 // voidActs is what a roster has of them.
@@ -42,6 +45,9 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 			r.decisions.apply(at, Change{RevokeServer: v})
 			r.noteServer(Change{RevokeServer: v})
 		}
+	case r.isOutOfKit(at) && c.byOperator():
+		r.hold(at, c)
+	case r.isOutOfKit(at) && len(c.Doubted) > 0:
 	case c.Token != nil && c.Token.Revoked:
 		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut, Stamped: c.Stamped, Bounded: c.Bounded})
 	case len(c.Doubted) > 0:
@@ -57,12 +63,18 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 	case c.Cancel != nil:
 		r.decisions.apply(at, Change{Cancel: c.Cancel, Renewed: c.Renewed})
 	case c.byOperator() || len(c.Reached) > 0:
-		if c.Standby != nil { // it has a record for each try
-			r.replaceHeld(c)
-		}
-		r.held = append(r.held, Act{Record: at, Change: c})
-		r.voided++
+		r.hold(at, c)
 	}
+}
+
+func (r *Roster) isOutOfKit(at event.Position) bool { return r.outOfKit[r.logs[at.Term].server] }
+
+func (r *Roster) hold(at event.Position, c Change) {
+	if c.Standby != nil { // it has a record for each try
+		r.replaceHeld(c)
+	}
+	r.held = append(r.held, Act{Record: at, Change: c})
+	r.voided++
 }
 
 // VoidClones is the second devices that void records name. Only a server that has heard one knows that it exists. The list is
@@ -112,7 +124,7 @@ func (r *Roster) undismissed() []Act {
 func (r *Roster) holdPhones() {
 	for _, act := range r.undismissed() {
 		switch c := act.Change; {
-		case c.Revoke == 0:
+		case c.Revoke == 0 || r.isOutOfKit(act.Record):
 		case r.revoke(act.Record, Change{Revoke: c.Revoke, Stamped: c.Stamped, Bounded: c.Bounded}, true):
 			r.holding = true
 		default:
@@ -135,17 +147,18 @@ func (r *Roster) HeldActs() []Act {
 	if len(r.held) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(r.undismissed(), func(act Act) bool { return !r.wouldChange(act.Change) })
+	return slices.DeleteFunc(r.undismissed(), func(act Act) bool { return !r.wouldChange(act) })
 }
 
-func (r *Roster) wouldChange(c Change) bool {
+func (r *Roster) wouldChange(act Act) bool {
+	c := act.Change
 	line := func(line event.PhoneID, test func(Member) bool) bool {
 		m, listed := r.Member(line)
 		return listed && (m.Held || !m.Revoked) && test(m)
 	}
 	switch {
 	case c.Revoke != 0:
-		return line(c.Revoke, func(m Member) bool { return m.Held })
+		return line(c.Revoke, func(m Member) bool { return m.Held || r.isOutOfKit(act.Record) })
 	case c.Retire != 0:
 		return line(c.Retire, func(m Member) bool { return !m.Retiring })
 	case c.Assign != nil:
@@ -162,8 +175,10 @@ func (r *Roster) wouldChange(c Change) bool {
 		same := func(s Standby) bool { return s.Key == c.Standby.Key && s.URL == c.Standby.URL }
 		return !r.ServerRevoked(c.Standby.Key) && !slices.ContainsFunc(r.standbys, same)
 	case c.Token != nil:
-		_, known := r.tokens[c.Token.Hash]
-		return !known
+		token, known := r.tokens[c.Token.Hash]
+		return !known || c.Token.Revoked && !token.Revoked
+	case c.Cancel != nil:
+		return !r.cancelled[c.Cancel.Slip]
 	case c.Review != nil:
 		return slices.ContainsFunc(c.Review.Events, func(id event.ID) bool { return !r.reviewed[id] })
 	case len(c.Reject) > 0:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"lifeboat/internal/format/roster"
@@ -20,13 +21,13 @@ type forgery struct {
 	term   event.Term
 }
 
-// forgeFor opens a term before all others, so that whatever is recorded in it seems as old as the site.
-func (d *device) forgeFor() forgery {
+// forgeFor opens a term. Whatever is recorded in one with the number 1 seems as old as the site.
+func (d *device) forgeFor(number uint32) forgery {
 	w := d.world
 	w.harmed = true
 	w.onWord = true // his roster is no proof of who the site's phones are
 	f := forgery{Roster: roster.Load(memstore.New(), w.root.Key()), server: w.newServer(w.kitNamed(firstKit))}
-	f.term = event.NewTerm(1, w.dice.Uint32()).WithPageSize(w.pageSize)
+	f.term = event.NewTerm(number, w.dice.Uint32()).WithPageSize(w.pageSize)
 	w.stolen[f.server.Cert.Key] = true
 	w.record.Fail(f.Merge(d.app.engine.Roster().Beyond(nil)))
 	f.record(roster.Change{Open: &roster.Opening{Cert: f.server.Cert, Time: epoch}})
@@ -36,7 +37,7 @@ func (d *device) forgeFor() forgery {
 func (f forgery) record(change roster.Change) { must(0, f.Append(f.term, f.server.Secret, change)) }
 
 func (d *device) take(f forgery) {
-	d.world.record.Fail(d.app.engine.LearnRoster(f.Beyond(d.app.engine.Roster().Vector())))
+	d.world.logf("%s is given a forgery: %v", d.name, d.app.engine.LearnRoster(f.Beyond(d.app.engine.Roster().Vector())))
 	d.app.hangUp() // its next handshake takes the records to its server
 	d.app.fed()
 }
@@ -45,7 +46,7 @@ func (d *device) take(f forgery) {
 // that he has stolen. Each signs twice.
 func (d *device) takeThiefsKit(l line) {
 	w := d.world
-	f := d.forgeFor()
+	f := d.forgeFor(1)
 	k := w.kitNamed(fmt.Sprint("thief's ", len(w.kits.byName)))
 	k.thiefs = true
 	k.lineage = f.server.Vouch(k.root.Key())
@@ -69,14 +70,17 @@ func (d *device) takeThiefsKit(l line) {
 	d.take(f)
 }
 
-// takeThiefsRevocation gives the phone the first kit's revocation of the chief server. With it goes a copy of the site's own
-// change of kit, altered to allow that record.
+// takeThiefsRevocation gives the phone the first kit's revocation of the chief server and of every phone. With that goes a
+// copy of the site's own change of kit, altered to allow those records.
 func (d *device) takeThiefsRevocation(line) {
 	w := d.world
-	f := d.forgeFor()
+	f := d.forgeFor(1)
 	revocation := &roster.Revocation{Key: w.chief().core.Key()}
 	revocation.Sign(w.root)
 	f.record(roster.Change{RevokeServer: revocation})
+	for _, m := range slices.Clone(f.Members()) {
+		f.record(roster.Change{Revoke: m.Phone})
+	}
 	for _, act := range f.KitChanges() {
 		altered := *act.Change.KitChange
 		altered.Roster = f.Vector()
@@ -84,3 +88,6 @@ func (d *device) takeThiefsRevocation(line) {
 	}
 	d.take(f)
 }
+
+// takeThiefsLastTerm gives the phone a term above which no other can be opened.
+func (d *device) takeThiefsLastTerm(line) { d.take(d.forgeFor(math.MaxUint32)) }

@@ -50,6 +50,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	"phone_agrees":               func(d *device, l line) { d.agreeTo(d.world.kitNamed(l.options["kit"])) },
 	"thief_changes_kit":          (*device).takeThiefsKit,
 	"thief_revokes_server":       (*device).takeThiefsRevocation,
+	"thief_opens_last_term":      (*device).takeThiefsLastTerm,
 	"phone_forges":               (*device).forge,
 	"phone_forges_symbols":       (*device).spoilShares,
 	"phone_symbols_rot":          (*device).spoilShares,
