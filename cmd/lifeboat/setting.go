@@ -11,14 +11,15 @@ import (
 
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/control"
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, its languages, its drugs and their classes, its report's items, or when a phone is absent",
-		newZoneCommand(), newLanguageCommand(), newDrugsCommand(), newDrugClassesCommand(), newReportItemsCommand(), newAbsentAfterCommand())
+	return group("setting", "Show or change the site's time zone, its languages, its drugs and their classes, its early warning scores, its report's items, or when a phone is absent",
+		newZoneCommand(), newLanguageCommand(), newDrugsCommand(), newDrugClassesCommand(), newScoresCommand(), newReportItemsCommand(), newAbsentAfterCommand())
 }
 
 func newZoneCommand() *cobra.Command {
@@ -49,6 +50,11 @@ func newDrugsCommand() *cobra.Command {
 func newDrugClassesCommand() *cobra.Command {
 	return newTableCommand(roster.SettingDrugClasses, "the table by which an allergy warns of other drugs in its class", "classes",
 		drugs.DefaultClasses, (*control.Client).SetDrugClasses)
+}
+
+func newScoresCommand() *cobra.Command {
+	return newTableCommand(roster.SettingScores, "the early warning scores that flag patients on the boards", "scores",
+		earlywarning.DefaultTable, (*control.Client).SetScores)
 }
 
 func newReportItemsCommand() *cobra.Command {

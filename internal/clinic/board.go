@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -25,9 +24,6 @@ func Board(all []Summary, ward string) []Summary {
 
 // OnBoard reports whether a board lists the patient under this key.
 func (sum Summary) OnBoard() bool { return sum.MergedInto == "" && sum.InCare() }
-
-// Urgency is higher for those who come first on a board.
-func (sum Summary) Urgency() int { return stays.Urgency(sum.Triage.Category) }
 
 // Rows gives the summaries of those who are in care, among a key's patient and everyone whose chart must be read with
 // theirs. It also gives the chains that it read. After six weeks nine patients in ten have left, and their drugs are not folded.

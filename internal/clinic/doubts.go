@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
@@ -24,10 +25,20 @@ var likelyRanges = map[string][]likelyRange{
 		{"diastolic", phrase.Say("doubt.diastolic"), 0, 200},
 		{"resp", phrase.Say("sign.resp"), 0, 100},
 		{"spo2", phrase.Say("sign.spo2"), 30, 100},
+		{"oxygen", phrase.Say("sign.oxygen"), 0, 80},
+		{"refill", phrase.Say("sign.refill"), 0, 20},
 		{"temp", phrase.Say("sign.temp"), 20, 45},
 		{"gcs", phrase.Say("sign.gcs"), 3, 15},
 		{"pain", phrase.Say("sign.pain"), 0, 10},
 		{"weight", phrase.Say("doubt.weight"), 0.3, 400},
+	},
+	flowsheet.KindFluids: {
+		{"oral_ml", phrase.Term("fluid", "oral"), 0, 10_000},
+		{"iv_ml", phrase.Term("fluid", "iv"), 0, 10_000},
+		{"urine_ml", phrase.Term("fluid", "urine"), 0, 10_000},
+		{"drain_ml", phrase.Term("fluid", "drain"), 0, 10_000},
+		{"gastric_ml", phrase.Term("fluid", "gastric"), 0, 10_000},
+		{"other_out_ml", phrase.Term("fluid", "other"), 0, 10_000},
 	},
 	record.KindTransfusion: {{"volume_ml", phrase.Say("doubt.volume"), 0, 2000}},
 	record.KindOrder:       {{"every_h", phrase.Say("doubt.interval"), 0, 720}},

@@ -23,6 +23,8 @@ type Patient struct {
 	ReportItems []string `json:"report_items,omitempty"`
 	// LastStay has the records of the latest stay. The signs, operations and transfusions are only that stay's.
 	LastStay *stays.Stay `json:"-"`
+	// VitalsInOrder are that stay's sets of vital signs, in order of care.
+	VitalsInOrder record.History `json:"-"`
 	// Courses are the doses that were given, by drug.
 	Courses []drugs.Course `json:"-"`
 }
@@ -49,7 +51,8 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Timeline:     who.History,
 		ReportItems:  stays.TickTexts(who.stays.Last().Ticked()),
 	}
-	vitals := who.stays.InCareOrder(who.stays.Last().Records.Of(record.KindVitals))
+	vitals := who.vitals()
+	p.VitalsInOrder = vitals
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
@@ -20,6 +21,9 @@ type Summary struct {
 	stays.Whereabouts
 	Allergies []drugs.Allergy `json:"allergies"`
 	drugs.Brief
+	// Flag is the patient's early warning score, if it says that they should be seen. Readings are what it rests on.
+	Flag     *earlywarning.Score   `json:"flag,omitempty"`
+	Readings earlywarning.Readings `json:"-" cbor:"readings"`
 	// Open is what is left to do besides doses. See Tasks.
 	Open tasks.Open `json:"-" cbor:"open"`
 	// Rivals are the people who may share the wristband. The identity then names them all.
@@ -172,6 +176,8 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
 	sum.Open = tasks.Fold(p.stays.Last().Records)
+	sum.Readings = earlywarning.Latest(p.vitals())
+	sum.rescore(earlywarning.TableOf(s.Scores))
 	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0
 	k := p.Knowledge
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))

@@ -25,7 +25,7 @@ var forms = map[string][]record.Form{
 // crucialTexts has each kind's text fields that must not pass unseen if they come as an object or a list.
 var crucialTexts = map[string][]string{
 	record.KindTriage:       {"category"},
-	record.KindVitals:       {"pulse", "systolic", "diastolic", "resp", "spo2", "temp", "gcs", "pain", "weight"},
+	record.KindVitals:       {"pulse", "systolic", "diastolic", "resp", "spo2", "oxygen", "temp", "gcs", "refill", "pain", "weight"},
 	record.KindOrder:        {"dose"},
 	record.KindDose:         {"dose"},
 	record.KindBloodReceive: {"product"},

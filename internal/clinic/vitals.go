@@ -10,7 +10,7 @@ import (
 
 // A Sign is the latest reading of one vital sign.
 type Sign struct {
-	Name   phrase.Phrase `json:"name"`  // pulse, BP, resp, SpO2, temp, GCS, pain or weight
+	Name   phrase.Phrase `json:"name"`  // that of one of record.Measures
 	Value  string        `json:"value"` // as it was written
 	At     int64         `json:"at"`
 	Record event.ID      `json:"record"`
@@ -24,6 +24,11 @@ func unlikely(m record.Measure, r *record.Record) bool {
 		return outside && slices.Contains(m.Fields, likely.field)
 	})
 	return outside || len(m.Fields) > 1 && pressureDoubt(r) != ""
+}
+
+// vitals gives the latest stay's sets of vital signs, in order of care.
+func (p person) vitals() record.History {
+	return p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))
 }
 
 // signs gives the last reading of each sign, from vitals that are in order of care.

@@ -117,8 +117,19 @@ export async function refresh(urgent = false) {
   if (!urgent && performance.now() - drawnAt < (screen.restMs ?? 0)) return false;
   const drawn = await content(screen);
   if ((pressed && !urgent) || screen !== current()) return false;
-  if (!drawn.isEqualNode(part("screen").firstChild)) fill(part("screen"), drawn);
+  if (!drawn.isEqualNode(part("screen").firstChild)) redraw(drawn);
   return true;
+}
+
+/**
+ * Replaces the screen's content, and leaves each table that scrolls sideways where its reader had it.
+ * @param {Node} drawn
+ */
+function redraw(drawn) {
+  const scrollers = () => [...part("screen").querySelectorAll(".sideways")];
+  const offsets = scrollers().map((scroller) => scroller.scrollLeft);
+  fill(part("screen"), drawn);
+  for (const [i, scroller] of scrollers().entries()) scroller.scrollLeft = offsets[i] ?? 0;
 }
 
 /** Prints the screen. Paper cannot catch up, so it is drawn again first. */

@@ -80,6 +80,33 @@ export interface Rival {
 /** Records that may belong to another patient. */
 export type Unsorted = { other: string; records: string[] };
 
+/** An early warning score. */
+export interface Score {
+  name: string;
+  points: number;
+  level?: "medium" | "high";
+  at: number;
+  causes?: { sign: string; value: number; at: number }[];
+  partial?: boolean;
+  age_unknown?: boolean;
+}
+
+export type Cell = { text: string; value?: number; abnormal?: boolean };
+/** The measurements of one record, by field. */
+export type Column = { at: number; cells: Record<string, Cell>; score?: Score };
+/** The fluid of 24 hours, in ml. */
+export type Balance = { in: number; out: number; by_route: Record<string, number>; unmeasured: number };
+
+/** A stay's measurements. Each list has the newest first. */
+export interface Flowsheet {
+  chart: Chart;
+  vitals: Column[];
+  fluids: Balance[];
+  labs: Column[];
+  other_results: Line[];
+  earlier: number;
+}
+
 export interface Summary {
   key: string;
   name: string;
@@ -101,6 +128,7 @@ export interface Summary {
   to_sort?: ToSort[];
   rivals?: Rival[];
   unsorted?: Unsorted[];
+  flag?: Score;
   group_withheld?: boolean;
   allergies: { substance: string; reaction?: string; severity?: string }[];
   no_known_allergies?: boolean;
@@ -319,6 +347,9 @@ export interface Calls {
   find(text: string): Found;
   checkWard(ward: string): { staffed: boolean; wards: string[] };
   chart(which: { key: string; lines: number }): Chart;
+  flowsheet(which: { key: string; lines: number }): Flowsheet;
+  /** Whether the patient is flagged before a set of vital signs, or would be after it. */
+  bearsOnFlag(draft: { key: string; body: Body }): boolean;
   handover(): Chart[];
   paper(key: string): Paper;
   /** Gives a JPEG in base 64, or else why not. */

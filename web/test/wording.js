@@ -27,8 +27,8 @@ export function messages(tag) {
 export async function switchLanguage(phone, tag) {
   const say = messages(tag);
   await phone.page.locator("#tabs button").last().click();
-  await phone.press(say("language.name"));
-  await phone.button(say("more.handover")).waitFor();
+  if ((await phone.page.getAttribute("html", "lang")) !== tag) await phone.press(say("language.name"));
+  await phone.page.locator(`.languages [lang=${tag}][aria-pressed=true]`).waitFor();
   return say;
 }
 

@@ -225,6 +225,9 @@ func (s *Story) Cleared(_, _ event.Entity) event.Spans { return nil }
 // Drugs is empty: the site has no drugs of its own.
 func (s *Story) Drugs() string { return "" }
 
+// Scores is empty, which stands for the default table.
+func (s *Story) Scores() string { return "" }
+
 // DrugClasses is empty, which stands for the default table.
 func (s *Story) DrugClasses() string { return "" }
 

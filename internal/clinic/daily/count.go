@@ -221,7 +221,7 @@ func (t *tally) leaveOut(c Counted, reason string) {
 
 // band gives the patient's age band on a day.
 func (p *Patient) band(day time.Time) int {
-	years, known := p.years(day)
+	years, known := identity.YearsOn(day, p.age, p.born)
 	if !known {
 		return unknownAge
 	}
@@ -230,23 +230,4 @@ func (p *Patient) band(day time.Time) int {
 		band++
 	}
 	return band
-}
-
-// years goes by a whole date of birth, then by the age that was given, and then by a month or a year of birth.
-func (p *Patient) years(day time.Time) (float64, bool) {
-	born, err := time.Parse(time.DateOnly, p.born)
-	if err != nil {
-		if years, ok := identity.YearsOf(p.age); ok {
-			return years, true
-		}
-		born, err = time.Parse("2006-01", p.born)
-		if err != nil {
-			born, err = time.Parse("2006", p.born)
-		}
-	}
-	years := day.Year() - born.Year()
-	if day.Month() < born.Month() || day.Month() == born.Month() && day.Day() < born.Day() {
-		years--
-	}
-	return float64(years), err == nil && years >= 0
 }

@@ -23,6 +23,14 @@ var units = map[string]amount{
 	"l": {1000, "ml"}, "litre": {1000, "ml"}, "liter": {1000, "ml"}, "ml": {1, "ml"}, "cc": {1, "ml"},
 	"unit": {1, "units"}, "u": {1, "units"}, "iu": {1, "units"}, "mmol": {1, "mmol"},
 	"tablet": {1, "tablets"}, "tab": {1, "tablets"}, "puff": {1, "puffs"}, "drop": {1, "drops"},
+	// French and Spanish, Arabic, and Ukrainian.
+	"gramo": {1000, "mg"}, "ui": {1, "units"}, "unité": {1, "units"}, "unidad": {1, "units"}, "unidade": {1, "units"},
+	"غ": {1000, "mg"}, "غم": {1000, "mg"}, "جم": {1000, "mg"}, "غرام": {1000, "mg"}, "جرام": {1000, "mg"},
+	"ملغ": {1, "mg"}, "مغ": {1, "mg"}, "ملغم": {1, "mg"}, "ملجم": {1, "mg"}, "مجم": {1, "mg"},
+	"مكغ": {.001, "mg"}, "ميكروغرام": {.001, "mg"}, "ميكروجرام": {.001, "mg"}, "مل": {1, "ml"}, "لتر": {1000, "ml"},
+	"وحدة": {1, "units"}, "وحدات": {1, "units"},
+	"г": {1000, "mg"}, "мг": {1, "mg"}, "мкг": {.001, "mg"}, "мл": {1, "ml"}, "л": {1000, "ml"},
+	"од": {1, "units"}, "мо": {1, "units"}, "ммоль": {1, "mmol"},
 }
 
 func singular(unit string) string {
@@ -50,7 +58,7 @@ func hasAmount(text string) bool {
 // isRate reports whether an amount is one for each hour or minute, such as "100 ml/h".
 func isRate(written string) bool {
 	i := strings.LastIndexByte(written, '/')
-	return i > 0 && slices.Contains([]string{"h", "hr", "hour", "min", "minute"}, singular(strings.TrimSpace(written[i+1:])))
+	return i > 0 && slices.Contains([]string{"h", "hr", "hour", "min", "minute", "heure", "hora", "ساعة", "دقيقة", "год", "хв"}, singular(strings.TrimSpace(written[i+1:])))
 }
 
 func (a amount) comparableTo(b amount) bool { return a.unit != "" && a.unit == b.unit }

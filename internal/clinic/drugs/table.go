@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -68,12 +69,9 @@ func (t *Table) HasClasses() bool { return len(t.classes) > 0 }
 
 // eachLine reads the lines that are neither blank nor comments.
 func eachLine(text string, read func(line string) error) error {
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-			continue
-		}
+	for number, line := range words.TableLines(text) {
 		if err := read(line); err != nil {
-			return phrase.Error("table.line", "number", i+1, "problem", phrase.OfError(err))
+			return phrase.Error("table.line", "number", number, "problem", phrase.OfError(err))
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package identity
 import (
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"lifeboat/internal/clinic/words"
@@ -27,10 +28,10 @@ func SexOf(written string) string {
 
 // ageUnits has the words for each unit of age, by how many of it make a year.
 var ageUnits = map[float64][]string{
-	1:          {"", "s", "y", "yo", "yr", "yrs", "year", "years", "a", "an", "ans", "ano", "anos", "سنه", "سنوات"},
-	12:         {"m", "mo", "mos", "mth", "mths", "month", "months", "mois", "mes", "meses", "شهر", "اشهر"},
-	365.25 / 7: {"w", "wk", "wks", "week", "weeks", "semaines", "semanas"},
-	365.25:     {"d", "day", "days", "j", "jour", "jours", "dia", "dias", "يوم", "ايام"},
+	1:          {"", "s", "y", "yo", "yr", "yrs", "year", "years", "a", "an", "ans", "ano", "anos", "سنه", "سنوات", "سنين", "عام", "عاما", "اعوام", "р", "рік", "роки", "року", "років"},
+	12:         {"m", "mo", "mos", "mth", "mths", "month", "months", "mois", "mes", "meses", "شهر", "اشهر", "شهرا", "شهور", "міс", "місяць", "місяці", "місяців"},
+	365.25 / 7: {"w", "wk", "wks", "week", "weeks", "semaines", "semanas", "semaine", "semana", "اسبوع", "اسابيع", "тиж", "тиждень", "тижні", "тижнів"},
+	365.25:     {"d", "day", "days", "j", "jour", "jours", "dia", "dias", "يوم", "ايام", "يوما", "дн", "день", "дні", "днів"},
 	8766:       {"h", "hour", "hours"},
 }
 
@@ -68,6 +69,25 @@ func YearsOf(written string) (years float64, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// YearsOn gives an age on some day. It goes by a whole date of birth, then by the age that was given, and then by a month or a year of birth.
+func YearsOn(day time.Time, age, birth string) (float64, bool) {
+	born, err := time.Parse(time.DateOnly, birth)
+	if err != nil {
+		if years, ok := YearsOf(age); ok {
+			return years, true
+		}
+		born, err = time.Parse("2006-01", birth)
+		if err != nil {
+			born, err = time.Parse("2006", birth)
+		}
+	}
+	years := day.Year() - born.Year()
+	if day.Month() < born.Month() || day.Month() == born.Month() && day.Day() < born.Day() {
+		years--
+	}
+	return float64(years), err == nil && years >= 0
 }
 
 // NamesPerson reports whether a text has every word of a name, in any order, as Fold compares them.

@@ -20,8 +20,10 @@ var Measures = []Measure{
 	{phrase.Say("sign.pressure"), []string{"systolic", "diastolic"}},
 	{phrase.Say("sign.resp"), []string{"resp"}},
 	{phrase.Say("sign.spo2"), []string{"spo2"}},
+	{phrase.Say("sign.oxygen"), []string{"oxygen"}},
 	{phrase.Say("sign.temp"), []string{"temp"}},
 	{phrase.Say("sign.gcs"), []string{"gcs"}},
+	{phrase.Say("sign.refill"), []string{"refill"}},
 	{phrase.Say("sign.pain"), []string{"pain"}},
 	{phrase.Say("sign.weight"), []string{"weight"}},
 }

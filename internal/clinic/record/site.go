@@ -38,6 +38,8 @@ type Site struct {
 	DrugClasses string
 	// Drugs is the site's own table of drugs, with their other names and maximum doses. The default has none.
 	Drugs string
+	// Scores is the site's table of early warning scores. The default is earlywarning.DefaultTable.
+	Scores string
 	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
 	EachLateDose bool
 	// AlertsOfAKind is the most that a chart lists. The default is all.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/post"
@@ -35,10 +37,21 @@ func Care(chart event.Entity) []post.Topic {
 	return []post.Topic{doses(chart), otherCare(chart)}
 }
 
+// BoardRow is the topics that a patient's row on a board rests on.
+func BoardRow(patient event.Entity) []post.Topic { return append(Care(patient), urgentVitals(patient)) }
+
 // Observations has a patient's notes and vital signs.
 func Observations(patient event.Entity) post.Topic {
 	return post.NewTopic(post.Routine, "observations "+record.KeyOf(patient.Key))
 }
+
+// urgentVitals has those sets of a patient's vital signs that raise, keep or end a flag on the board. A whole ward
+// subscribes to them, which would take too much airtime for every set.
+func urgentVitals(patient event.Entity) post.Topic {
+	return post.NewTopic(post.Routine, "urgent vitals "+record.KeyOf(patient.Key))
+}
+
+func isUrgent(e *event.Event) bool { return gjson.GetBytes(e.Body, "urgent").Type == gjson.True }
 
 func doses(patient event.Entity) post.Topic {
 	return post.NewTopic(post.Chart, "doses "+record.KeyOf(patient.Key))
@@ -64,6 +77,9 @@ func Of(e *event.Event) (topics []post.Topic) {
 
 func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 	kind := record.KindOf(e.Kind)
+	if kind == record.KindVitals && isUrgent(e) {
+		return []post.Topic{Observations(patient), urgentVitals(patient)}
+	}
 	if record.Observation(kind) {
 		return []post.Topic{Observations(patient)}
 	}

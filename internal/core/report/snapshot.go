@@ -38,6 +38,7 @@ type Snapshot struct {
 	zone       string
 	classes    string
 	drugs      string
+	scores     string
 	guide      directory.Guide
 	lenders    []*directory.Snapshot
 	signer     trust.Server
@@ -71,6 +72,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		unheard:    h.Roster.Unheard(),
 		absent:     absent,
 		drugs:      h.Roster.Setting(roster.SettingDrugs),
+		scores:     h.Roster.Setting(roster.SettingScores),
 		classes:    h.Roster.Setting(roster.SettingDrugClasses),
 		zone:       h.Roster.Setting(roster.SettingZone),
 		intruded:   intruded,
@@ -134,6 +136,9 @@ func (s *Snapshot) Zone() string { return s.zone }
 
 // Drugs is the site's own table of drugs, or empty if it has set none.
 func (s *Snapshot) Drugs() string { return s.drugs }
+
+// Scores is the site's table of early warning scores, or empty if it has set none.
+func (s *Snapshot) Scores() string { return s.scores }
 
 // DrugClasses is the site's table for warnings of allergy, or empty if it has set none.
 func (s *Snapshot) DrugClasses() string { return s.classes }

@@ -8,6 +8,7 @@ const (
 	SettingDrugClasses = "drug-classes" // the table for warnings of allergy
 	SettingDrugs       = "drugs"        // the site's own drugs, with their other names and maximum doses
 	SettingReportItems = "report-items" // the table of the daily report's items
+	SettingScores      = "scores"       // the table of early warning scores
 	SettingAbsentAfter = "absent-after" // how long a phone may be silent and still count, such as 24h
 	SettingHandoverKey = "handover-key" // in hex, the public key to which phones encrypt a handover file
 )

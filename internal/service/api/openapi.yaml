@@ -550,6 +550,28 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /scores:
+    get:
+      operationId: getScores
+      summary: The early warning scores that flag patients on the boards
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setScores
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /patients:
     get:
       operationId: findPatients
@@ -1147,6 +1169,20 @@ components:
             type: object
             required: [substance]
             properties: { substance: { type: string }, reaction: { type: string } }
+        flag:
+          type: object
+          description: The early warning score, if it says that the patient should be seen.
+          required: [name, points, level, at]
+          properties:
+            name: { type: string }
+            points: { type: integer }
+            level: { type: string, enum: [medium, high] }
+            at: { type: integer, format: int64, description: When the newest reading was taken. }
+            causes:
+              type: array
+              items: { type: object, properties: { sign: { type: string }, value: { type: number }, at: { type: integer, format: int64 } } }
+            partial: { type: boolean, description: A sign that the score takes has not been measured. }
+            age_unknown: { type: boolean }
         no_known_allergies: { type: boolean }
         due: { type: array, items: { $ref: "#/components/schemas/Due" } }
         due_unknown: { type: array, description: Doses that may have been given already., items: { $ref: "#/components/schemas/Due" } }

@@ -249,6 +249,7 @@ func (a *App) site() clinic.Site {
 		Zone:        a.zone(),
 		Drugs:       a.setting(roster.SettingDrugs),
 		DrugClasses: a.setting(roster.SettingDrugClasses),
+		Scores:      a.setting(roster.SettingScores),
 	}
 }
 

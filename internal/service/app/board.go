@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -35,6 +36,7 @@ type board struct {
 	inherited []event.Entity                  // folded before this start, perhaps by a release that folded differently
 	observed  map[event.Entity]event.Term     // of the last vital signs that came for a line
 	tied      map[event.Entity][]event.Entity // the chains of each chart of several that has been folded, on the board or not
+	scores    string                          // the site's table of early warning scores
 }
 
 // A line is a patient's or a unit's state, with only the alerts that are still open.
@@ -104,8 +106,9 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 	if firstOfTerm {
 		b.observed[entity] = e.Position.Term
 	}
+	flagIsRight := kind != record.KindVitals || l.Patient.TakeVitals(record.NewRecord(e), earlywarning.TableOf(b.scores))
 	switch {
-	case record.Observation(kind) && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
+	case record.Observation(kind) && flagIsRight && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
 		if kind == record.KindVitals {
 			l.Patient.Open.Observe(record.NewRecord(e))
 		}

@@ -69,6 +69,10 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.find))
 	case "chart":
 		return call(argument, sure(a.chart))
+	case "flowsheet":
+		return call(argument, sure(a.flowsheet))
+	case "bearsOnFlag":
+		return call(argument, sure(a.bearsOnFlag))
 	case "paper":
 		return call(argument, sure(a.paper))
 	case "picture":

@@ -61,7 +61,7 @@ func (a *App) subscribe() {
 	}
 	for chart := range charts {
 		if record.TypeOf(chart) == record.PatientType {
-			sub.Topics = append(sub.Topics, topics.Care(chart)...)
+			sub.Topics = append(sub.Topics, topics.BoardRow(chart)...)
 			for _, ward := range a.wardsOf([]event.Entity{chart}) {
 				wards[ward] = true
 			}

@@ -130,8 +130,11 @@ func (a *App) noticeBasis() {
 		unheard = fmt.Sprint(p.Roster().Unheard())
 	})
 	a.files().Exclude(a.void)
+	scores := a.setting(roster.SettingScores)
+	a.board.scores = scores
 	basis := event.Digest(pack.Encode([]any{
 		a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses), a.setting(roster.SettingDrugs), authors, unheard,
+		scores,
 	}))
 	if basis == a.board.Basis {
 		return

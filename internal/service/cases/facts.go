@@ -43,7 +43,7 @@ func (m *moment) answer(question fact) string {
 	case factStaffed:
 		return fmt.Sprint(site.Staffed(subject))
 	}
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %v %s", site.Drugs, site.DrugClasses, site.Doubt, m.Losses())))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v %s", site.Drugs, site.DrugClasses, site.Scores, site.Doubt, m.Losses())))
 }
 
 // questions are the facts that one fold has asked for.

@@ -67,6 +67,8 @@ type Roster interface {
 	DrugClasses() string
 	// Drugs is the site's own table of drugs.
 	Drugs() string
+	// Scores is the site's table of early warning scores, or empty for the default.
+	Scores() string
 }
 
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
@@ -81,7 +83,7 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: stays.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
-		Drugs: site.Drugs(),
+		Drugs: site.Drugs(), Scores: site.Scores(),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/english"
@@ -86,6 +87,21 @@ func (c *Client) SetDrugClasses(ctx context.Context, table string) error {
 		return err
 	}
 	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugClasses, Value: table})
+	return err
+}
+
+// CheckScores says what is wrong with a table of early warning scores, if anything.
+func CheckScores(table string) error {
+	_, err := earlywarning.ParseTable(table)
+	return cmp.Or(checkTableText(table), err)
+}
+
+// SetScores replaces the early warning scores that flag patients on the boards.
+func (c *Client) SetScores(ctx context.Context, table string) error {
+	if err := CheckScores(table); err != nil {
+		return err
+	}
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingScores, Value: table})
 	return err
 }
 

@@ -1,6 +1,7 @@
 // Forms for what was found and done.
 import { h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
+import { call } from "../engine.js";
 import { choice, moment, number, pair, prose, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
 import { reportTicks } from "./ticks.js";
@@ -37,15 +38,17 @@ export function triageForm(chart) {
 /** @param {Chart} chart */
 export function vitalsForm(chart) {
   /** @param {Body} body */
-  const prepare = (body) => {
+  const prepare = async (body) => {
     if (Object.keys(body).every((name) => ["at", "by", "repeat_min"].includes(name))) throw new Error(t("form.empty"));
-    return { body: { ...body, repeat_min: Number(body.repeat_min) || undefined } };
+    const urgent = (await call("bearsOnFlag", { key: chart.key, body })) || undefined;
+    return { body: { ...body, urgent, repeat_min: Number(body.repeat_min) || undefined } };
   };
   const fields = [
     pair(number("pulse", t("care.pulse")), number("resp", t("care.resp"))),
     pair(number("systolic", t("care.systolic")), number("diastolic", t("care.diastolic"))),
     pair(number("spo2", t("care.spo2")), number("temp", t("care.temp"))),
     pair(number("gcs", t("care.gcs")), number("pain", t("care.pain"))),
+    pair(number("oxygen", t("care.oxygen")), number("refill", t("care.refill"))),
     number("weight", t("care.weight")),
     choice("repeat_min", t("task.repeat"), ["15", "30", "60", "120", "240", "720"], {
       chosen: chart.repeat_min?.toString(),

@@ -9,6 +9,7 @@ import { bedOf, button, empty, section, substances, triageTag } from "../parts.j
 import { dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { dosesToSort, dueLines } from "./drugs.js";
+import { flagLine } from "./flag.js";
 import { toSortCards } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Row } from "../types.js" */
@@ -31,6 +32,7 @@ function row(patient, ward) {
       {},
       h("strong", {}, nameOf(patient)),
       h("small", {}, dotted(bedOf(patient, ward), patient.key, patient.complaint)),
+      flagLine(patient),
       patient.allergies.length > 0 &&
         h("small", { class: "danger" }, t("patient.allergic", { substances: substances(patient) })),
       dueLines(patient),

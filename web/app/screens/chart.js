@@ -13,6 +13,8 @@ import { open, refresh } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
 import { vitalsText } from "../words.js";
 import { drugSection } from "./drugs.js";
+import { flagCard } from "./flag.js";
+import { flowsheetScreen } from "./flowsheet.js";
 import { caveats, history, linesAtATime } from "./history.js";
 import { identityDoubts, unknownWristband } from "./identity.js";
 import { paperScreen } from "./paper.js";
@@ -62,12 +64,14 @@ export function chartScreen(key) {
     );
     return [
       patientHeading(chart),
+      flagCard(chart),
       ...identityDoubts(chart),
       ...stayLines(chart),
       ...caveats(chart),
       keys.length > 1 && h("p", {}, t("chart.wristbands", { wristbands: keys })),
       complaint && h("p", {}, complaint),
       chart.signs.length > 0 && h("p", {}, vitalsText(chart)),
+      button(t("flowsheet.open"), () => open(flowsheetScreen(chart.key)), "quiet wide"),
       taskSection(chart),
       drugSection(chart),
       h("div", { class: "grid three" }, buttons),

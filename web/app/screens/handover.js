@@ -8,6 +8,7 @@ import { bedOf, button, substances, triageTag } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
 import { alertText, dotted, nameOf, standingAlerts, vitalsText, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
+import { flagLine } from "./flag.js";
 import { taskLines } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
@@ -36,6 +37,7 @@ function row(chart, ward) {
     h(
       "td",
       {},
+      flagLine(chart),
       line(chart.complaint),
       surgeries.map((note) => line(note.text)),
       line(vitalsText(chart)),

@@ -1,6 +1,6 @@
 // What concerns many patients at once.
 import { h } from "../../common/dom.js";
-import { drugCards } from "./drugs.js";
+import { tableCards } from "./tables.js";
 import { findCard } from "./find.js";
 import { importCard } from "./import.js";
 import { languageCard } from "./languages.js";
@@ -12,7 +12,7 @@ export function patients() {
   const zone = zoneCard();
   zone.element.hidden = true;
   return {
-    before: [zone.element, importCard(), findCard(), questionCard(), ...drugCards(), languageCard()],
+    before: [zone.element, importCard(), findCard(), questionCard(), ...tableCards(), languageCard()],
     live(status) {
       zone.show(status);
       zone.element.hidden = Boolean(status.zone); // a list's times need one

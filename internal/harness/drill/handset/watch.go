@@ -38,7 +38,7 @@ type Patients map[event.Entity][]post.Topic
 func PatientsOf(list []event.Entity) Patients {
 	patients := Patients{}
 	for _, patient := range list {
-		patients[patient] = topics.Care(patient)
+		patients[patient] = topics.BoardRow(patient)
 	}
 	return patients
 }
@@ -74,7 +74,7 @@ func (b *Board) take() {
 			changed = true
 		case e.Kind != record.KindRegister && e.Kind != record.KindMove:
 		case b.patients[patient] == nil && slices.Contains(topics.Of(e), topics.Ward(b.Ward)):
-			b.patients[patient], changed = topics.Care(patient), true
+			b.patients[patient], changed = topics.BoardRow(patient), true
 		}
 	}
 	if changed {

@@ -5,41 +5,43 @@ import (
 	"net/http"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/control"
 )
 
-// A drugTable is one of the site's settings about drugs, which an operator edits as text.
-type drugTable struct {
+// A siteTable is one of the site's settings, which an operator edits as text.
+type siteTable struct {
 	setting   string
 	otherwise string // what a site that has not set it is shown
 	check     func(string) error
 }
 
 var (
-	siteDrugs   = drugTable{roster.SettingDrugs, drugs.EmptySiteTable, control.CheckDrugs}
-	drugClasses = drugTable{roster.SettingDrugClasses, drugs.DefaultClasses, control.CheckDrugClasses}
+	siteDrugs   = siteTable{roster.SettingDrugs, drugs.EmptySiteTable, control.CheckDrugs}
+	drugClasses = siteTable{roster.SettingDrugClasses, drugs.DefaultClasses, control.CheckDrugClasses}
+	scores      = siteTable{roster.SettingScores, earlywarning.DefaultTable, control.CheckScores}
 )
 
-type drugTableText struct {
+type siteTableText struct {
 	Table *string `json:"table"`
 }
 
-func (a *api) showDrugTable(t drugTable) reply.Handler {
+func (a *api) showSiteTable(t siteTable) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var text string
 		if err := a.do(r.Context(), func(s *server.Server) { text = cmp.Or(s.Roster().Setting(t.setting), t.otherwise) }); err != nil {
 			return err
 		}
-		return reply.JSON(w, http.StatusOK, drugTableText{&text})
+		return reply.JSON(w, http.StatusOK, siteTableText{&text})
 	}
 }
 
-func (a *api) setDrugTable(t drugTable) reply.Handler {
+func (a *api) setSiteTable(t siteTable) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		var in drugTableText
+		var in siteTableText
 		if err := reply.Decode(w, r, &in); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-// The site's own drugs and their classes, which the app checks orders and doses against.
+// The site's own tables, which the app goes by.
 import { fill, h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { field, form } from "../ui.js";
@@ -30,7 +30,8 @@ function tableCard(path, name, advice) {
   );
 }
 
-export const drugCards = () => [
+export const tableCards = () => [
   tableCard("drugs", "drugs", "The app checks no amount until a clinician has put a maximum here."),
   tableCard("drug-classes", "classes of drug", "An allergy to one drug of a class warns of all the others."),
+  tableCard("scores", "early warning scores", "These flag a patient who is getting worse, and move them up the board."),
 ];

@@ -1,0 +1,62 @@
+// Package flowsheet sets out one stay's measurements by time: vital signs, fluids in and out, and laboratory results.
+// It reads only the records that the fold has put in the stay, so corrections, merges and splits are already applied.
+// Every value is shown as it was written, whether or not it can be read as a number.
+package flowsheet
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/record"
+)
+
+// A Column is the measurements of one record.
+type Column struct {
+	At    int64           `json:"at"`
+	Cells map[string]Cell `json:"cells"` // by field
+	// Score is the patient's early warning score once these vital signs had been taken.
+	Score *earlywarning.Score `json:"score,omitempty"`
+}
+
+// A Cell is one measurement.
+type Cell struct {
+	Text     string   `json:"text"`
+	Value    *float64 `json:"value,omitempty"`
+	Abnormal bool     `json:"abnormal,omitempty"` // it counts towards the score
+}
+
+// Vitals gives the last so many sets of vital signs, the newest first. The sets are given in order of care.
+func Vitals(sets record.History, most int, who identity.Identity, table *earlywarning.Table) []Column {
+	first := max(len(sets)-max(most, 0), 0)
+	readings := earlywarning.Latest(sets[:first])
+	columns := []Column{}
+	for _, r := range sets[first:] {
+		readings.Add(r)
+		score := table.Score(who, readings)
+		column := Column{At: r.At(), Cells: map[string]Cell{}}
+		for _, measure := range record.Measures {
+			for _, field := range measure.Fields {
+				if cell := cellOf(r, field, score.Causes); cell.Text != "" {
+					column.Cells[field] = cell
+				}
+			}
+		}
+		if len(readings) > 0 {
+			score.Causes = nil // the cells show them
+			column.Score = &score
+		}
+		columns = append(columns, column)
+	}
+	slices.Reverse(columns)
+	return columns
+}
+
+func cellOf(r *record.Record, field string, causes []earlywarning.Reading) Cell {
+	cell := Cell{Text: r.Field(field)}
+	if value, ok := r.Number(field); ok {
+		cell.Value = &value
+		cell.Abnormal = slices.ContainsFunc(causes, func(cause earlywarning.Reading) bool { return cause.Sign == field })
+	}
+	return cell
+}

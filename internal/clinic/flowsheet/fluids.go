@@ -1,0 +1,85 @@
+package flowsheet
+
+import (
+	"time"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
+)
+
+// KindFluids is a record of the fluid that has gone in and come out since the last such record.
+const KindFluids = "fluid_balance"
+
+// A route is a way in or out of the body, and the field of a kind of record that measures it in ml.
+type route struct {
+	name, kind, field string
+	out               bool
+}
+
+var routes = []route{
+	{"oral", KindFluids, "oral_ml", false},
+	{"iv", KindFluids, "iv_ml", false},
+	{"blood", record.KindTransfusion, "volume_ml", false},
+	{"urine", KindFluids, "urine_ml", true},
+	{"drain", KindFluids, "drain_ml", true},
+	{"gastric", KindFluids, "gastric_ml", true},
+	{"other", KindFluids, "other_out_ml", true},
+	{"surgery", record.KindSurgery, "blood_loss_ml", true},
+}
+
+// A Balance is the fluid of 24 hours, in ml.
+type Balance struct {
+	In      float64            `json:"in"`
+	Out     float64            `json:"out"`
+	ByRoute map[string]float64 `json:"by_route"`
+	// Unmeasured is how many amounts the sums leave out: transfusions with no volume, and volumes that cannot be read.
+	Unmeasured int `json:"unmeasured"`
+}
+
+// Fluids gives the balance of the last 24 hours, and then of each 24 hours before, as far back as there is any or three days.
+func Fluids(stay record.History, now int64) []Balance {
+	const mostDays = 3
+	balances := []Balance{}
+	for _, r := range stay {
+		for _, way := range routes {
+			if r.Kind != way.kind || r.Field(way.field) == "" && r.Kind != record.KindTransfusion {
+				continue
+			}
+			day := int(min(max(now-r.At(), 0)/(24*time.Hour).Milliseconds(), mostDays))
+			if day == mostDays {
+				continue
+			}
+			for len(balances) <= day {
+				balances = append(balances, Balance{ByRoute: map[string]float64{}})
+			}
+			balances[day].add(way, r)
+		}
+	}
+	return balances
+}
+
+func (b *Balance) add(way route, r *record.Record) {
+	const most = 1e6 // which keeps the sums finite
+	ml, ok := r.Number(way.field)
+	if !ok || ml < 0 || ml > most {
+		b.Unmeasured++
+		return
+	}
+	b.ByRoute[way.name] += ml
+	if way.out {
+		b.Out += ml
+	} else {
+		b.In += ml
+	}
+}
+
+// DescribeFluids puts a record of fluids in one line.
+func DescribeFluids(r *record.Record) phrase.Phrase {
+	var amounts []phrase.Phrase
+	for _, way := range routes {
+		if ml := r.Field(way.field); way.kind == KindFluids && ml != "" {
+			amounts = append(amounts, phrase.Join(" ", phrase.Term("fluid", way.name), ml+" ml"))
+		}
+	}
+	return phrase.Join(phrase.Colon, phrase.Say("record.fluids"), phrase.List(phrase.Comma, amounts))
+}

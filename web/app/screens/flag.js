@@ -1,0 +1,41 @@
+// The flag on a patient whose vital signs say that they should be seen.
+import { h } from "../../common/dom.js";
+import { say, t } from "../../common/messages.js";
+import { dotted, when } from "../words.js";
+/** @import { Score, Summary } from "../types.js" */
+
+/** @param {Score} score */
+const headline = ({ level, name, points, partial }) =>
+  t(`flag.${level}`, { score: t(partial ? "flag.partial_score" : "flag.score", { name, points }) });
+
+/**
+ * The readings behind a score. One that is older than the rest has its own time.
+ * @param {Score} score
+ */
+function causes({ causes = [], at }) {
+  const readings = causes.map((cause) => {
+    const reading = t("chart.sign", { name: t(`flag.sign.${cause.sign}`), value: cause.value });
+    return when(cause.at) === when(at) ? reading : t("chart.signs_at", { readings: reading, time: when(cause.at) });
+  });
+  return dotted(say(readings), when(at));
+}
+
+/**
+ * For a row of the board, or of the handover sheet.
+ * @param {Pick<Summary, "flag">} patient
+ */
+export const flagLine = ({ flag }) =>
+  flag && h("small", { class: "flag", "data-level": flag.level }, h("strong", {}, headline(flag)), causes(flag));
+
+/**
+ * For the head of a chart.
+ * @param {Summary} patient
+ */
+export const flagCard = ({ flag }) =>
+  flag &&
+  h(
+    "p",
+    { class: "flag", "data-level": flag.level },
+    h("strong", {}, headline(flag)),
+    dotted(causes(flag), flag.age_unknown && t("flag.age_unknown")),
+  );

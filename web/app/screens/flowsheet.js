@@ -1,0 +1,119 @@
+// A patient's measurements over time: vital signs, fluids in and out, and laboratory results.
+import { h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
+import { call } from "../engine.js";
+import { vitalsForm } from "../forms/care.js";
+import { fluidsForm, labsForm } from "../forms/measurements.js";
+import { open, refresh } from "../navigation.js";
+import { button, patientHeading } from "../parts.js";
+import { capital, when } from "../words.js";
+import { flagCard } from "./flag.js";
+import { vitalsPlots } from "./plot.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Balance, Cell, Column, Flowsheet } from "../types.js" */
+
+/** @typedef {{ label: string, cells: (Cell | undefined)[], total?: boolean }} GridRow */
+
+const setsAtATime = 12;
+const signs = ["pulse", "systolic", "diastolic", "resp", "spo2", "oxygen", "temp", "gcs", "refill", "pain", "weight"];
+const fluidsIn = ["oral", "iv", "blood"];
+const fluidsOut = ["urine", "drain", "gastric", "other", "surgery"];
+
+/**
+ * A table that scrolls sideways. Rows with nothing in them are left out.
+ * @param {string[]} headings
+ * @param {GridRow[]} rows
+ */
+function grid(headings, rows) {
+  if (headings.length === 0) return h("small", {}, t("flowsheet.nothing"));
+  const head = headings.map((heading) => h("th", { scope: "col" }, heading));
+  const body = rows
+    .filter(({ cells }) => cells.some(Boolean))
+    .map(({ label, cells, total }) => {
+      const values = cells.map((cell) => h("td", { class: cell?.abnormal && "danger" }, cell?.text));
+      return h("tr", { class: total && "total" }, h("th", { scope: "row" }, label), values);
+    });
+  const table = h("table", {}, h("thead", {}, h("tr", {}, h("th"), head)), h("tbody", {}, body));
+  return h("div", { class: "flowsheet sideways", tabindex: 0 }, table);
+}
+
+/** @param {Column[]} columns */
+const times = (columns) => columns.map(({ at }) => when(at));
+
+/** @param {Column[]} sets */
+function vitalsGrid(sets) {
+  const scores = sets.map(
+    ({ score }) => score && { text: `${score.partial ? "≥" : ""}${score.points}`, abnormal: Boolean(score.level) },
+  );
+  const rows = signs.map((sign) => ({ label: t(`care.${sign}`), cells: sets.map(({ cells }) => cells[sign]) }));
+  return grid(times(sets), [{ label: sets[0]?.score?.name ?? "", cells: scores, total: true }, ...rows]);
+}
+
+/** @param {Balance[]} days */
+function fluidsGrid(days) {
+  const ml = (/** @type {number | undefined} */ n) => (n === undefined ? n : { text: String(Math.round(n * 10) / 10) });
+  /** @param {string} name */
+  const route = (name) => ({ label: capital(term("fluid", name)), cells: days.map((day) => ml(day.by_route[name])) });
+  const balances = days.map((day) => ({ text: `${day.in > day.out ? "+" : ""}${ml(day.in - day.out)?.text}` }));
+  const unmeasured = days.reduce((sum, day) => sum + day.unmeasured, 0);
+  const headings = days.map((_, i) => t(`flowsheet.day${i}`));
+  return [
+    grid(headings, [
+      ...fluidsIn.map(route),
+      { label: t("flowsheet.in"), cells: days.map((day) => ml(day.in)), total: true },
+      ...fluidsOut.map(route),
+      { label: t("flowsheet.out"), cells: days.map((day) => ml(day.out)), total: true },
+      { label: t("flowsheet.balance"), cells: balances, total: true },
+    ]),
+    unmeasured > 0 && h("p", { class: "lacks caution" }, t("flowsheet.unmeasured", { n: unmeasured })),
+  ];
+}
+
+/** @param {Flowsheet} sheet */
+function labsGrid({ labs, other_results }) {
+  const panels = labs.map(({ cells }) => new Map(Object.entries(cells))); // staff name some of the tests
+  const tests = [...new Set(panels.flatMap((panel) => [...panel.keys()]))];
+  const rows = tests.map((test) => ({ label: term("test", test), cells: panels.map((panel) => panel.get(test)) }));
+  return [
+    (labs.length > 0 || other_results.length === 0) && grid(times(labs), rows),
+    ...other_results.map(({ text, time }) => h("p", { class: "card" }, text, h("small", {}, when(time)))),
+  ];
+}
+
+/**
+ * @param {string} key
+ * @returns {Screen}
+ */
+export function flowsheetScreen(key) {
+  const query = { key, lines: setsAtATime };
+  const showEarlier = () => {
+    query.lines += 3 * setsAtATime;
+    return refresh(true);
+  };
+  const draw = async () => {
+    const sheet = await call("flowsheet", query);
+    const { chart, vitals } = sheet;
+    return [
+      patientHeading(chart),
+      flagCard(chart),
+      !chart.complete && h("p", { class: "lacks caution" }, chart.lacks),
+      h(
+        "div",
+        { class: "grid three" },
+        button(t("chart.vitals"), () => open(vitalsForm(chart))),
+        button(t("flowsheet.fluids"), () => open(fluidsForm(chart))),
+        button(t("flowsheet.labs"), () => open(labsForm(chart))),
+      ),
+      h("h2", {}, t("flowsheet.vitals_heading")),
+      vitalsGrid(vitals),
+      vitals[0]?.score?.age_unknown && h("small", { class: "caution" }, t("flag.age_unknown")),
+      vitalsPlots(vitals),
+      h("h2", {}, t("flowsheet.fluids_heading")),
+      fluidsGrid(sheet.fluids),
+      h("h2", {}, t("flowsheet.labs_heading")),
+      labsGrid(sheet),
+      sheet.earlier > 0 && button(t("history.earlier", { n: sheet.earlier }), showEarlier, "wide"),
+    ];
+  };
+  return { title: t("flowsheet.title"), live: true, draw };
+}
