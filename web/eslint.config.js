@@ -9,7 +9,7 @@ const bare = "Text that staff read belongs in web/languages: use t() from common
 const wording = "/(^|\\s)[A-Z][a-z]+([\\s.,:?…]|$)|[a-z]{2,} [a-z]+ [a-z]{2,}/";
 const word = "/[A-Za-z]{2}/";
 const bareText = [
-  `Literal[value=${wording}]:not([value=/^(Enter|Backspace|Escape)$/])`,
+  `Literal[value=${wording}]:not([value=/^(Enter|Backspace|Escape)$/], Property[key.name="class"] > *)`,
   `TemplateElement[value.raw=${wording}]`,
   `CallExpression[callee.name="h"] > Literal:not(:first-child)[value=${word}]`,
   `CallExpression[callee.name=/^(button|section|empty|cover)$/] > Literal:first-child[value=${word}]`,

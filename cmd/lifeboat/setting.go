@@ -12,14 +12,16 @@ import (
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/control"
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, its languages, its drugs and their classes, its early warning scores, its report's items, or when a phone is absent",
-		newZoneCommand(), newLanguageCommand(), newDrugsCommand(), newDrugClassesCommand(), newScoresCommand(), newReportItemsCommand(), newAbsentAfterCommand())
+	return group("setting", "Show or change the site's time zone, its languages, its drugs and their classes, its early warning scores, its beds, its report's items, or when a phone is absent",
+		newZoneCommand(), newLanguageCommand(), newDrugsCommand(), newDrugClassesCommand(), newScoresCommand(), newBedsCommand(),
+		newReportItemsCommand(), newAbsentAfterCommand())
 }
 
 func newZoneCommand() *cobra.Command {
@@ -55,6 +57,11 @@ func newDrugClassesCommand() *cobra.Command {
 func newScoresCommand() *cobra.Command {
 	return newTableCommand(roster.SettingScores, "the early warning scores that flag patients on the boards", "scores",
 		earlywarning.DefaultTable, (*control.Client).SetScores)
+}
+
+func newBedsCommand() *cobra.Command {
+	return newTableCommand(roster.SettingBeds, "the list of each ward's beds, from which the app counts those that are free", "beds",
+		surge.EmptyBedTable, (*control.Client).SetBeds)
 }
 
 func newReportItemsCommand() *cobra.Command {

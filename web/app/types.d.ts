@@ -91,6 +91,20 @@ export interface Score {
   age_unknown?: boolean;
 }
 
+/** A patient who is waiting for a bed, or for theatre. */
+export type Queued = DueRow["patient"] & { flag?: Score; since: number; text?: string };
+
+/** The whole site's queues and free beds. */
+export interface Overview {
+  waiting: Queued[];
+  theatre: Queued[];
+  all_waiting: number;
+  all_theatre: number;
+  categories: { category: string; patients: number; since: number }[];
+  wards: { ward: string; free: string[]; of: number; unplaced: number }[];
+  uncounted: number;
+}
+
 export type Cell = { text: string; value?: number; abnormal?: boolean };
 /** The measurements of one record, by field. */
 export type Column = { at: number; cells: Record<string, Cell>; score?: Score };
@@ -347,6 +361,7 @@ export interface Calls {
   find(text: string): Found;
   checkWard(ward: string): { staffed: boolean; wards: string[] };
   chart(which: { key: string; lines: number }): Chart;
+  overview(rows: number): Overview;
   flowsheet(which: { key: string; lines: number }): Flowsheet;
   /** Whether the patient is flagged before a set of vital signs, or would be after it. */
   bearsOnFlag(draft: { key: string; body: Body }): boolean;

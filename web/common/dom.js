@@ -31,3 +31,16 @@ export function fill(element, ...children) {
   const shown = children.flat(2).filter((child) => child !== false && child != null);
   element.replaceChildren(...shown.map((child) => (child instanceof Node ? child : inOrder(String(child)))));
 }
+
+/**
+ * Makes an element of a drawing.
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {...(Node | string)} children
+ */
+export function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}

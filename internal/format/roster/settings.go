@@ -9,6 +9,7 @@ const (
 	SettingDrugs       = "drugs"        // the site's own drugs, with their other names and maximum doses
 	SettingReportItems = "report-items" // the table of the daily report's items
 	SettingScores      = "scores"       // the table of early warning scores
+	SettingBeds        = "beds"         // the table of each ward's beds
 	SettingAbsentAfter = "absent-after" // how long a phone may be silent and still count, such as 24h
 	SettingHandoverKey = "handover-key" // in hex, the public key to which phones encrypt a handover file
 )

@@ -137,6 +137,8 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /drug-classes", token.Operator, a.setSiteTable(drugClasses))
 	route("GET /scores", token.Read, a.showSiteTable(scores))
 	route("POST /scores", token.Operator, a.setSiteTable(scores))
+	route("GET /beds", token.Read, a.showSiteTable(beds))
+	route("POST /beds", token.Operator, a.setSiteTable(beds))
 	route("GET /records", token.Read, a.lanes.across.Guard(a.records))
 	route("GET /patients", token.Read, a.lanes.across.Guard(a.findPatients))
 	route("POST /zone", token.Operator, a.setZone)

@@ -572,6 +572,28 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /beds:
+    get:
+      operationId: getBeds
+      summary: Each ward's beds
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setBeds
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /patients:
     get:
       operationId: findPatients

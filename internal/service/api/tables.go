@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/api/reply"
@@ -23,6 +24,7 @@ var (
 	siteDrugs   = siteTable{roster.SettingDrugs, drugs.EmptySiteTable, control.CheckDrugs}
 	drugClasses = siteTable{roster.SettingDrugClasses, drugs.DefaultClasses, control.CheckDrugClasses}
 	scores      = siteTable{roster.SettingScores, earlywarning.DefaultTable, control.CheckScores}
+	beds        = siteTable{roster.SettingBeds, surge.EmptyBedTable, control.CheckBeds}
 )
 
 type siteTableText struct {

@@ -69,6 +69,7 @@ type App struct {
 	unfiled      []phone.Pending   // the outbox at the start, which the chart cache may not have saved
 	void         event.Spans       // the positions that servers' revocations keep out of the history
 	board        *board
+	others       otherWards
 	answers      map[event.Entity]*answer // the server's word on the charts that were asked for
 	open         opened
 	last         phone.Notice // how far the latest write has got
@@ -198,6 +199,7 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	if e != nil {
 		a.behind.losses.noteEntry(e)
 	}
+	a.others.touch(entity)
 	if a.open.touch(entity, e) || entity.Type == pictureType {
 		a.version++
 	}

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/service/app/chartcache"
@@ -309,7 +310,7 @@ func (a *App) rows() []Row {
 	board := a.wardBoard()
 	beds := byBed(board)
 	for _, s := range board {
-		row := Row{Summary: s, OpenAlerts: len(s.Alerts), SharesBed: len(beds[bedOf(s)]) > 1}
+		row := Row{Summary: s, OpenAlerts: len(s.Alerts), SharesBed: len(beds[surge.BedOf(s)]) > 1}
 		for _, alert := range s.Alerts {
 			if alert.Hazard && !slices.Contains(row.Hazards, alert.Kind) {
 				row.Hazards = append(row.Hazards, alert.Kind)

@@ -69,6 +69,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.find))
 	case "chart":
 		return call(argument, sure(a.chart))
+	case "overview":
+		return call(argument, sure(a.overview))
 	case "flowsheet":
 		return call(argument, sure(a.flowsheet))
 	case "bearsOnFlag":

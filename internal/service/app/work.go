@@ -94,6 +94,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		a.file(until, func(runstore.Item) bool { return true })
 	}
 	a.fold(until)
+	a.foldOtherWards(until)
 	a.keepSubscribed(engine)
 	a.catchUp(engine)
 	a.settlePosts(engine)
@@ -105,7 +106,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		a.version++
 	}
 	status = a.status()
-	status.Busy = a.pace.unread > 0 && !waiting || len(a.board.stale) > 0 || a.saving.step != nil
+	status.Busy = a.pace.unread > 0 && !waiting || len(a.board.stale) > 0 || a.saving.step != nil || a.others.busy()
 	return status, save, nil
 }
 

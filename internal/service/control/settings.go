@@ -10,6 +10,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/english"
@@ -102,6 +103,21 @@ func (c *Client) SetScores(ctx context.Context, table string) error {
 		return err
 	}
 	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingScores, Value: table})
+	return err
+}
+
+// CheckBeds says what is wrong with a table of beds, if anything.
+func CheckBeds(table string) error {
+	_, err := surge.ParseBeds(table)
+	return cmp.Or(checkTableText(table), err)
+}
+
+// SetBeds replaces the list of each ward's beds.
+func (c *Client) SetBeds(ctx context.Context, table string) error {
+	if err := CheckBeds(table); err != nil {
+		return err
+	}
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingBeds, Value: table})
 	return err
 }
 

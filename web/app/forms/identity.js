@@ -42,7 +42,7 @@ async function wardWarnings({ ward }) {
 /**
  * @param {string} key
  */
-async function takenWarning(key) {
+export async function takenWarning(key) {
   const chart = await call("chart", { key, lines: 0 });
   const who = dotted(nameOf(chart), term("sex", chart.sex), chart.age && t("patient.age", { age: chart.age }));
   if (!chart.discharged) return t("register.taken", { wristband: key, who });

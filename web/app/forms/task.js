@@ -1,6 +1,7 @@
 // Forms that open a task, and that say it is done.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
+import { siteNow } from "../time.js";
 import { choice, moment, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
 /** @import { Chart, Task } from "../types.js" */
@@ -12,6 +13,18 @@ export const tourniquetForm = (chart) =>
     kind: "task",
     fields: [text("text", t("task.limb"), required), h("p", {}, t("task.tourniquet_advice"))],
     prepare: (body) => ({ body: { ...body, task: "tourniquet" } }),
+  });
+
+/**
+ * Puts a patient in the queue for theatre, from now.
+ * @param {Chart} chart
+ */
+export const theatreForm = (chart) =>
+  chartForm(chart, {
+    title: t("chart.theatre"),
+    kind: "task",
+    fields: [text("text", t("surge.operation"))],
+    prepare: (body) => ({ body: { ...body, task: "theatre", due: body.at ?? siteNow() } }),
   });
 
 /** @param {Chart} chart */

@@ -10,6 +10,8 @@ import { dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { dosesToSort, dueLines } from "./drugs.js";
 import { flagLine } from "./flag.js";
+import { intakeScreen } from "./intake.js";
+import { overviewScreen } from "./overview.js";
 import { toSortCards } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Row } from "../types.js" */
@@ -68,6 +70,8 @@ export function boardScreen(ward) {
         { class: "grid" },
         button(t("register.title"), () => open(registerForm(ward)), "primary"),
         button(t("register.unknown"), () => registerUnknown(ward)),
+        button(t("surge.intake"), () => open(intakeScreen(ward)), "quiet"),
+        button(t("surge.overview"), () => open(overviewScreen()), "quiet"),
       ),
       section(t("board.to_sort"), toSort.slice(0, sortedAtATime)),
       toSort.length > sortedAtATime && empty(t("board.more_to_sort", { n: toSort.length - sortedAtATime })),

@@ -8,7 +8,7 @@ import { doseForm, orderForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
 import { photoForm } from "../forms/photo.js";
-import { taskForm, tourniquetForm } from "../forms/task.js";
+import { taskForm, theatreForm, tourniquetForm } from "../forms/task.js";
 import { open, refresh } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
 import { vitalsText } from "../words.js";
@@ -32,6 +32,7 @@ const actions = () => ({
   order: orderForm,
   allergy: allergyForm,
   transfuse: transfusionForm,
+  theatre: theatreForm,
   surgery: surgeryForm,
   tourniquet: tourniquetForm,
   task: taskForm,

@@ -5,6 +5,7 @@ import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
 import { button, empty } from "../parts.js";
+import { scanner } from "../scanner.js";
 import { dotted, wardName } from "../words.js";
 import { unitRow } from "./blood.js";
 import { chartScreen } from "./chart.js";
@@ -68,10 +69,11 @@ export function findScreen(ward) {
     if (found?.exact && found.matches[0]) await open(chartScreen(found.matches[0].key));
   }
 
+  const camera = scanner(input, () => open(chartScreen(input.value.trim().slice(0, input.maxLength))));
   const draw = async () => {
     await search(); // what was found before may have changed since
     setTimeout(() => input.select());
-    return [h("form", { onsubmit }, h("label", {}, t("find.label"), input)), results];
+    return [h("form", { onsubmit }, h("label", {}, t("find.label"), input)), results, camera];
   };
   return { title: t("tabs.find"), draw };
 }

@@ -1,5 +1,5 @@
 // Plots vital signs against time, which runs from left to right in every language, as it does on a monitor.
-import { h } from "../../common/dom.js";
+import { h, svg } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { when } from "../time.js";
 /** @import { Column } from "../types.js" */
@@ -14,18 +14,6 @@ const plots = [
 ];
 const width = 340;
 const margin = { left: 30, other: 7 };
-
-/**
- * @param {string} tag
- * @param {Record<string, string | number>} attributes
- * @param {...(Node | string)} children
- */
-function svg(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.append(...children);
-  return element;
-}
 
 /**
  * @param {Column[]} columns In order of time.
@@ -45,7 +33,8 @@ function plot({ signs, least, most, height }, columns, x) {
   if (values.length === 0) return [];
   const low = Math.floor(Math.min(least, ...values));
   const high = Math.ceil(Math.max(most, ...values));
-  const y = (/** @type {number} */ value) => margin.other + ((high - value) / (high - low)) * (height - 2 * margin.other);
+  const y = (/** @type {number} */ value) =>
+    margin.other + ((high - value) / (high - low)) * (height - 2 * margin.other);
   const rules = [low, Math.round((low + high) / 2), high].flatMap((value) => [
     svg("line", { x1: margin.left, x2: width, y1: y(value), y2: y(value) }),
     svg("text", { x: margin.left - 6, y: y(value) + 4 }, String(value)),
@@ -69,7 +58,7 @@ function plot({ signs, least, most, height }, columns, x) {
 export function vitalsPlots(sets) {
   const columns = sets.toSorted((a, b) => a.at - b.at);
   const [first, last] = [columns[0]?.at ?? 0, columns.at(-1)?.at ?? 0];
-  if (first === last) return false;
+  if (first === last) return undefined;
   const x = (/** @type {number} */ at) =>
     margin.left + ((at - first) / (last - first)) * (width - margin.left - margin.other);
   return h(

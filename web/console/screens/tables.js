@@ -34,4 +34,5 @@ export const tableCards = () => [
   tableCard("drugs", "drugs", "The app checks no amount until a clinician has put a maximum here."),
   tableCard("drug-classes", "classes of drug", "An allergy to one drug of a class warns of all the others."),
   tableCard("scores", "early warning scores", "These flag a patient who is getting worse, and move them up the board."),
+  tableCard("beds", "beds", "The app counts free beds from this list, under Mass casualty."),
 ];

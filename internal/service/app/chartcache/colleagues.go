@@ -102,6 +102,22 @@ func (c *Cache) Reaches(at event.Position) bool {
 	return at.Seq == 0 || c.list.Header.Held.Union(c.read.Held.Whole).Covers(span)
 }
 
+// PatientsInUse lists the patients on the server's list, and those who may have come since it was made.
+func (c *Cache) PatientsInUse() (patients []event.Entity) {
+	for _, line := range c.list.Lines {
+		patients = append(patients, line.Entity)
+	}
+	for entity, card := range c.cards {
+		if card.Depth == Unfollowed || card.Ward == "" && !c.read.Posted[entity] {
+			continue
+		}
+		if _, listed := c.list.Find(entity); !listed && !c.Finished(entity) {
+			patients = append(patients, entity)
+		}
+	}
+	return slices.DeleteFunc(patients, func(e event.Entity) bool { return record.TypeOf(e) != record.PatientType })
+}
+
 // Left lists the patients who are in no ward, and whose charts are still kept in full.
 func (c *Cache) Left() (patients []event.Entity) {
 	for entity, card := range c.cards {

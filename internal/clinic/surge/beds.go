@@ -1,0 +1,88 @@
+package surge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/words"
+)
+
+// EmptyBedTable is the table of a site that has not listed its beds. It only explains the format.
+const EmptyBedTable = `# The site's beds, from which the app counts those that are free. Give each ward a line, such as:
+#
+#   A: 1-20, corridor 1-4
+#   ICU: I1, I2, I3
+`
+
+const mostBeds = 10_000
+
+// A Ward is one line of the site's table of beds.
+type Ward struct {
+	Name string
+	Beds []string
+}
+
+// BedKey gives the form in which beds are compared.
+func BedKey(ward, bed string) stays.Place {
+	return stays.Place{Ward: stays.WardKey(ward), Bed: words.Fold(bed)}
+}
+
+// BedOf gives the key of the bed that a patient in care has, or is keeping while they are away. It is empty if they have none.
+func BedOf(s clinic.Summary) stays.Place {
+	place := *cmp.Or(s.Home, &s.Place)
+	if place.Bed == "" || s.Discharged != "" {
+		return stays.Place{}
+	}
+	return BedKey(place.Ward, place.Bed)
+}
+
+// ParseBeds reads a table of beds, or says what is wrong with it.
+func ParseBeds(table string) (wards []Ward, err error) {
+	listed := map[stays.Place]bool{}
+	for number, line := range words.TableLines(table) {
+		name, items, _ := strings.Cut(line, ":")
+		ward := Ward{Name: strings.TrimSpace(name)}
+		for item := range strings.FieldsFuncSeq(items, func(r rune) bool { return strings.ContainsRune(",;،", r) }) {
+			for _, bed := range bedsIn(strings.TrimSpace(words.PlainDigits(item))) {
+				if listed[BedKey(ward.Name, bed)] {
+					return nil, fmt.Errorf("line %d: bed %.40s is listed twice", number, bed)
+				}
+				listed[BedKey(ward.Name, bed)] = true
+				ward.Beds = append(ward.Beds, bed)
+			}
+			if len(listed) > mostBeds {
+				return nil, fmt.Errorf("line %d: a site may list at most %d beds", number, mostBeds)
+			}
+		}
+		repeated := slices.ContainsFunc(wards, func(w Ward) bool { return stays.SameWard(w.Name, ward.Name) })
+		if ward.Name == "" || len(ward.Beds) == 0 || repeated {
+			return nil, fmt.Errorf("line %d: give each ward one line, with its name and its beds, such as “A: 1-20”", number)
+		}
+		wards = append(wards, ward)
+	}
+	return wards, nil
+}
+
+// bedsIn reads a rising range, such as "1-20", "01-20", "B1-4" or "B1-B4". Anything else is one bed's name.
+func bedsIn(item string) (beds []string) {
+	if item == "" {
+		return nil
+	}
+	start, end, _ := strings.Cut(strings.ReplaceAll(item, "–", "-"), "-")
+	start = strings.TrimSpace(start)
+	prefix := strings.TrimRight(start, words.Digits)
+	first, firstErr := strconv.Atoi(start[len(prefix):])
+	last, lastErr := strconv.Atoi(strings.TrimPrefix(strings.TrimSpace(end), prefix))
+	if firstErr != nil || lastErr != nil || last <= first {
+		return []string{item}
+	}
+	for i := range min(last-first, mostBeds) + 1 {
+		beds = append(beds, fmt.Sprintf("%s%0*d", prefix, len(start)-len(prefix), first+i))
+	}
+	return beds
+}

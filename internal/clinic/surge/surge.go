@@ -1,0 +1,143 @@
+// Package surge gives the picture of a whole site that a mass casualty is run from: who is waiting for a bed, which beds
+// are free, and who is next for theatre. It reads only the summaries that the fold gives.
+//
+// Invariants:
+//   - A bed is free only if no patient in care has it, keeps it while away, or may have it while records disagree.
+//   - Each queue goes by triage, and then by who has waited longest. Flags play no part, since a phone has only its own
+//     ward's vital signs, and every phone must show the same queue.
+package surge
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
+)
+
+// An Overview is that picture.
+type Overview struct {
+	Waiting []Queued   `json:"waiting"`
+	Theatre []Queued   `json:"theatre"`
+	Wards   []FreeBeds `json:"wards"`
+	// Categories sums up those who are waiting, the most urgent category first.
+	Categories []Category `json:"categories"`
+}
+
+// A Queued is a patient in a queue.
+type Queued struct {
+	Key    string              `json:"key"`
+	Name   string              `json:"name"`
+	Alias  string              `json:"alias,omitempty"`
+	Triage stays.Triage        `json:"triage"`
+	Flag   *earlywarning.Score `json:"flag,omitempty"`
+	stays.Whereabouts
+	// Since is when they arrived or, for theatre, when they are wanted there. That may be in the future.
+	Since int64 `json:"since"`
+	// Text is their complaint, or what the operation is for.
+	Text    string `json:"text,omitempty"`
+	urgency int
+}
+
+// FreeBeds are those of one ward.
+type FreeBeds struct {
+	Ward string   `json:"ward"`
+	Free []string `json:"free"`
+	Of   int      `json:"of"`
+	// Unplaced is how many of the ward's patients are in no listed bed. They may be lying in one that seems free.
+	Unplaced int `json:"unplaced"`
+}
+
+// A Category is the waiting patients of one triage category.
+type Category struct {
+	Category string `json:"category"`
+	Patients int    `json:"patients"`
+	Since    int64  `json:"since"` // when the first of them arrived
+}
+
+// Survey makes the overview of the patients in care.
+func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
+	o := Overview{Waiting: []Queued{}, Theatre: []Queued{}, Wards: freeBeds(patients, wards)}
+	for _, s := range patients {
+		if s.Discharged != "" || len(s.Stays) == 0 {
+			continue
+		}
+		if BedOf(*s).Bed == "" {
+			o.Waiting = append(o.Waiting, queued(s, s.Stays[len(s.Stays)-1].Arrived, s.Complaint))
+		}
+		for _, task := range s.Open.Recorded {
+			if task.Kind == tasks.Theatre {
+				o.Theatre = append(o.Theatre, queued(s, task.Due, task.Text))
+			}
+		}
+	}
+	// A colleague's clock may be a little ahead, and their request for theatre now must not pass for a later plan.
+	const clocksDiffer = 5 * 60_000
+	for i := range o.Theatre {
+		if o.Theatre[i].Since > now+clocksDiffer {
+			o.Theatre[i].urgency = -1
+		}
+	}
+	slices.SortFunc(o.Waiting, nextFirst)
+	slices.SortFunc(o.Theatre, nextFirst)
+	o.Categories = categories(o.Waiting)
+	return o
+}
+
+func queued(s *clinic.Summary, since int64, text string) Queued {
+	return Queued{s.Key, s.Name, s.Alias, s.Triage, s.Flag, s.Whereabouts, since, text, stays.Urgency(s.Triage.Category)}
+}
+
+func nextFirst(a, b Queued) int {
+	return cmp.Or(b.urgency-a.urgency, cmp.Compare(a.Since, b.Since), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Text, b.Text))
+}
+
+func categories(waiting []Queued) []Category {
+	all := []Category{}
+	for _, name := range []string{"red", "", "yellow", "green", "grey", "black"} {
+		c := Category{Category: name}
+		for _, q := range waiting {
+			if stays.Urgency(q.Triage.Category) == stays.Urgency(name) {
+				c.Patients++
+				c.Since = min(cmp.Or(c.Since, q.Since), q.Since)
+			}
+		}
+		if c.Patients > 0 {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+func freeBeds(patients []*clinic.Summary, wards []Ward) []FreeBeds {
+	occupants, claimed, inWard := map[stays.Place]int{}, map[stays.Place]bool{}, map[string]int{}
+	for _, s := range patients {
+		if s.Discharged != "" {
+			continue
+		}
+		occupants[BedOf(*s)]++
+		inWard[stays.WardKey(cmp.Or(s.Home, &s.Place).Ward)]++
+		for _, place := range s.ClaimedBeds {
+			claimed[BedKey(place.Ward, place.Bed)] = true
+		}
+		for _, rival := range s.Rivals {
+			claimed[BedKey(rival.Place.Ward, rival.Place.Bed)] = true
+		}
+		claimed[BedKey(s.Place.Ward, s.Place.Bed)] = true
+	}
+	all := []FreeBeds{}
+	for _, ward := range wards {
+		count := FreeBeds{Ward: ward.Name, Free: []string{}, Of: len(ward.Beds), Unplaced: inWard[stays.WardKey(ward.Name)]}
+		for _, bed := range ward.Beds {
+			key := BedKey(ward.Name, bed)
+			count.Unplaced -= occupants[key]
+			if occupants[key] == 0 && !claimed[key] {
+				count.Free = append(count.Free, bed)
+			}
+		}
+		all = append(all, count)
+	}
+	return all
+}

@@ -1,0 +1,143 @@
+// Registers and triages one casualty after another, on one screen: scan the wristband, and press a colour.
+import { fill, h } from "../../common/dom.js";
+import { t, term } from "../../common/messages.js";
+import { call } from "../engine.js";
+import { choice, pair, read, text, tick } from "../forms/fields.js";
+import { patient } from "../forms/form.js";
+import { takenWarning, wearer } from "../forms/identity.js";
+import { current, open } from "../navigation.js";
+import { button, triageTag } from "../parts.js";
+import { record } from "../record.js";
+import { scanner } from "../scanner.js";
+import { deliberate, steady } from "../steady.js";
+import { siteNow } from "../time.js";
+import { capital, reason } from "../words.js";
+import { chartScreen } from "./chart.js";
+import { wristbandsScreen } from "./wristbands.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Body } from "../types.js" */
+
+const categories = ["red", "yellow", "green", "grey", "black"];
+const longestWristband = 60;
+
+/**
+ * Writes one casualty's records. The engine keeps each once for a token, so a second attempt adds only what the first did not.
+ * @param {{ key: string, token: string, arrives: boolean, category: string, details: Body }} casualty
+ */
+async function recordCasualty({ key, token, arrives, category, details: { theatre, ...details } }) {
+  /** @type {(kind: string, body: Body) => Promise<void>} */
+  const write = (kind, body) => record({ ...patient(key), kind, body, form: `${token} ${kind}` });
+  if (arrives) await write("register", { ...details, admit: true });
+  await write("triage", { category });
+  if (theatre) await write("task", { task: "theatre", text: details.complaint, due: siteNow() });
+}
+
+/**
+ * Finds out whether a wristband is already somebody's. A patient who is in care is only triaged again.
+ * @param {string} wristband
+ * @param {Body} details
+ */
+async function checkWristband(wristband, details) {
+  if (!wristband) throw new Error(t("surge.needs_wristband"));
+  if (wristband.length > longestWristband) throw new Error(t("surge.not_a_wristband"));
+  const taken = await wearer(wristband);
+  if (!taken) return { key: wristband, arrives: true };
+  const { discharged, records } = await call("chart", { key: taken.key, lines: 0 });
+  const described = Boolean(details.sex ?? details.age ?? details.complaint);
+  const arrives = Boolean(discharged) || records === 0 || described;
+  return { key: taken.key, arrives, warning: await takenWarning(taken.key) };
+}
+
+/**
+ * The form for one casualty.
+ * @param {string} ward
+ * @param {(key: string, category: string, scannerTypes: boolean) => void} done
+ */
+function casualtyForm(ward, done) {
+  const messages = h("div", { role: "alert" });
+  const label = text("wristband", t("register.wristband"), { autocapitalize: "characters" });
+  const wristband = /** @type {HTMLInputElement} */ (label.querySelector("input"));
+  /** A token for each wristband and category that has been tried. @type {Record<string, string>} */
+  const tokens = {};
+  let madeUp = { key: "", alias: "" };
+  let scannerTypes = false;
+
+  /** Shows a wristband that was not typed as if it had been. */
+  const filledIn = () => wristband.dispatchEvent(new Event("input", { bubbles: true }));
+
+  async function makeUp() {
+    madeUp = await call("unknown");
+    wristband.value = madeUp.key;
+    filledIn();
+    fill(messages, h("p", { class: "lacks caution" }, t("surge.write_alias", madeUp)));
+    steady();
+  }
+
+  /**
+   * @param {string} category
+   * @param {string} [warned] The warning that staff have chosen to go past.
+   */
+  async function attempt(category, warned) {
+    const { wristband: typed = "", ...details } = read(form);
+    const { key, arrives, warning } = await checkWristband(String(typed), details);
+    if (warning && warning !== warned) {
+      const onclick = (/** @type {Event} */ press) => deliberate(press) && submit(category, warning);
+      const anyway = t("surge.anyway", { category: term("category", category) });
+      const confirm = h("button", { type: "button", class: "primary override wide", onclick }, anyway);
+      fill(messages, h("p", { class: "problem" }, warning), confirm);
+      return steady();
+    }
+    const token = (tokens[`${key} ${category}`] ??= crypto.randomUUID());
+    const alias = key === madeUp.key ? madeUp.alias : undefined;
+    await recordCasualty({ key, token, arrives, category, details: { ...details, alias, ward: ward || undefined } });
+    done(key, category, scannerTypes);
+  }
+
+  /** One attempt is made at a time, on answers that cannot change under it. @type {typeof attempt} */
+  async function submit(category, warned) {
+    if (form.inert) return;
+    form.inert = true;
+    await attempt(category, warned).catch((error) => fill(messages, h("p", { class: "problem" }, reason(error))));
+    form.inert = false;
+  }
+
+  wristband.addEventListener("keydown", ({ key }) => (scannerTypes ||= key === "Enter"));
+  const colours = categories.map((category) => {
+    const attributes = { type: "button", "data-category": category, onclick: () => submit(category) };
+    return h("button", attributes, capital(term("category", category)));
+  });
+  const form = h(
+    "form",
+    { class: "intake", onsubmit: (event) => event.preventDefault(), oninput: () => fill(messages) },
+    scanner(wristband, filledIn),
+    pair(label, button(t("surge.no_wristband"), makeUp, "quiet")),
+    pair(text("complaint", t("register.complaint")), text("age", t("register.age"))),
+    pair(choice("sex", t("register.sex"), ["female", "male"]), tick("theatre", t("chart.theatre"))),
+    h("footer", {}, messages, h("div", { class: "colours" }, colours)),
+  );
+  return form;
+}
+
+/**
+ * @param {string} ward
+ * @returns {Screen}
+ */
+export function intakeScreen(ward) {
+  const [last, next] = [h("div", { role: "status" }), h("div")];
+  /** @type {Parameters<typeof casualtyForm>[1]} */
+  const done = (key, category, scannerTypes) => {
+    const label = [triageTag({ triage: { category } }), t("surge.last", { wristband: key })];
+    fill(
+      last,
+      button(label, () => open(chartScreen(key)), "row"),
+    );
+    fill(next, casualtyForm(ward, done));
+    screen.unrecorded = undefined;
+    if (scannerTypes && current() === screen) next.querySelector("input")?.focus();
+  };
+  fill(next, casualtyForm(ward, done));
+  const print = button(t("surge.wristbands"), () => open(wristbandsScreen()), "quiet wide");
+  /** @type {Screen} */
+  const screen = { title: t("surge.intake"), focus: patient(""), draw: () => [next, last, print] };
+  return screen;
+}
