@@ -1,0 +1,20 @@
+# A mass casualty
+
+**The problem.** Registering and triaging one casualty took ten taps on three screens, and nothing showed free beds or who had waited longest.
+
+**The colour is the Record button.** A scan and a colour write the registration and the triage. The second half of a double tap lands on an empty form, which records nothing.
+A wristband that is in use is confirmed with another button, so that no double tap can pass its warning.
+
+**Wristbands have random numbers,** of 40 bits, as unknown patients already had. A running number would need a server, or a range for each phone. The QR encoder is a script, since the engine's module has no room.
+
+**The theatre's queue is the ward's theatre tasks,** not a new kind of record. So it is on the chart, the ward's list and the papers, and one press takes it off them all.
+
+**Other wards.** The phone at the gate needs other wards' beds, and folds only its own ward's charts.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the server | Nothing with no server. |
+| Always fold every ward's summaries | Several times the folding on every phone, for a screen that few open. |
+| Fold them while the screen is in use | Chosen. The screen opens at once, says how many charts are not counted, and fills in. |
+
+The queues first used the board's order, with flags. But a phone has no vital signs of other wards, so two phones would have shown two queues. They now go by triage alone.
