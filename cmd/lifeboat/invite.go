@@ -9,12 +9,15 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/control"
 )
 
 func newInviteCommand() *cobra.Command {
 	var dir, name, ward, cancel string
 	var override, list bool
+	var role roster.Role
 	cmd := &cobra.Command{
 		Use:   "invite --data DIR --name NAME",
 		Short: "Print a one-use link that enrols a phone",
@@ -28,7 +31,7 @@ func newInviteCommand() *cobra.Command {
 				case cmd.Flags().Changed("cancel"):
 					return confirmAct(cmd, c, c.CancelSlip(ctx, cancel), "Cancelled the slip for %s.", cancel)
 				}
-				link, err := c.Invite(ctx, name, ward, override)
+				link, err := c.MakeSlip(ctx, server.Slip{Name: name, Ward: ward, Override: override, Role: role})
 				if err := confirm(cmd, err, "%s", link); err != nil {
 					return err
 				}
@@ -39,6 +42,7 @@ func newInviteCommand() *cobra.Command {
 	serverDataFlag(cmd, &dir)
 	cmd.Flags().StringVar(&name, "name", "", "the `NAME` that the phone's writes will carry")
 	cmd.Flags().StringVar(&ward, "ward", "", "the phone's `WARD`; copies are spread across wards")
+	cmd.Flags().TextVar(&role, "role", roster.RoleCarer, "the phone's `ROLE`: carer, reader, or holder, which can neither read nor write")
 	cmd.Flags().BoolVar(&override, "override", false, "enrol even if too few phones are awake to hold the enrolment")
 	cmd.Flags().BoolVar(&list, "list", false, "list the names and wards of the unused links")
 	cmd.Flags().StringVar(&cancel, "cancel", "", "cancel the unused link in this `NAME`")

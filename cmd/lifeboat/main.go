@@ -46,6 +46,8 @@ func newRootCommand() *cobra.Command {
 		newBootCommand(),
 		newInviteCommand(),
 		newWardCommand(),
+		newRoleCommand(),
+		newCarersCommand(),
 		newTokenCommand(),
 		newSettingCommand(),
 		newPhoneCommand(),

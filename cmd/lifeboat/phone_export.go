@@ -64,6 +64,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	for _, ids := range report.Locked {
 		tell(cmd, "missing: writes %s to %d, whose copies are locked for the site's servers; add the phone that wrote them", ids.At(ids.From), ids.To)
 	}
+	if report.Encrypted > 0 {
+		tell(cmd, "the copies on holders' phones are encrypted: name three of the site's phones, or give --kit")
+	}
 	if report.MorePhones > 0 {
 		tell(cmd, "older records are spread over the phones in shares, and these phones have too few: add about %d more, whichever they are", report.MorePhones)
 	}

@@ -44,6 +44,7 @@ type phoneRunOptions struct {
 	powered bool
 	port    uint16
 	dismiss []string
+	carer   string
 }
 
 func newPhoneRunCommand() *cobra.Command {
@@ -65,6 +66,7 @@ func newPhoneRunCommand() *cobra.Command {
 	flags.BoolVar(&o.keepAll, "keep-all", false, "keep the whole history readable, as far as the budget allows, for a phone that is locked away")
 	flags.DurationVar(&o.period, "sync", 5*time.Minute, "how often to copy the site's recent changes")
 	flags.StringArrayVar(&o.dismiss, "dismiss", nil, "the `ID` of a refused write that has been dealt with, and may be erased when the phone retires; may be repeated")
+	flags.StringVar(&o.carer, "carer", "", "sign in as the carer of this `NAME`, whose PIN is in the variable "+pinVariable)
 	flags.BoolVar(&o.noMDNS, "no-mdns", false, "do not use mDNS to find servers and phones, or to be found")
 	flags.BoolVar(&o.powered, "powered", false, "this device is always on, so other phones prefer it as a hub while there is no server")
 	flags.Uint16Var(&o.port, "port", 0, "the `PORT` on which to listen for other phones, if it is free (default: the one that it had last, or any)")
@@ -121,6 +123,9 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	if err := settleRefused(engine, o.dismiss, newLog(cmd)); err != nil {
+		return err
+	}
+	if err := signIn(engine, o.carer); err != nil {
 		return err
 	}
 	defer folder.NoteRunning(o.dir)()

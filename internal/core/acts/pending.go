@@ -66,6 +66,10 @@ func (d *Desk) describe(c roster.Change) string {
 		return "the token " + c.Token.Name
 	case c.Assign != nil:
 		return "the new ward of phone " + label(c.Assign.Line)
+	case c.Role != nil:
+		return fmt.Sprintf("the role of %s for phone %s", c.Role.Role, label(c.Role.Phone))
+	case len(c.Carers) > 0:
+		return describeCarers(c.Carers)
 	case c.Set != nil:
 		return "the setting of " + c.Set.Name
 	case c.Cancel != nil:

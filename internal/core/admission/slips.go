@@ -23,6 +23,7 @@ const (
 	invitePrefix     = "si"
 	generationPrefix = "sg"
 	momentPrefix     = "sm"
+	rolePrefix       = "sR"
 	// MaxNameBytes is the most in a phone's name, and in a ward's.
 	MaxNameBytes = 64
 )
@@ -43,13 +44,15 @@ type slip struct {
 	// or a newer slip is made, whichever server saw to that.
 	generation int
 	moment     roster.Moment // zero if an earlier release made it
+	role       roster.Role
 }
 
 // A Slip is an invitation that can still be used.
 type Slip struct {
-	Name     string `json:"name"`
-	Ward     string `json:"ward"`
-	Override bool   `json:"override"`
+	Name     string      `json:"name"`
+	Ward     string      `json:"ward"`
+	Override bool        `json:"override"`
+	Role     roster.Role `json:"role"`
 }
 
 // Slips are the invitations that one server has made. Only its own store has them.
@@ -86,7 +89,8 @@ func (b *Slips) load() error {
 		err := pack.Load(b.store, key, &found.invite)
 		errGeneration := pack.Load(b.store, generationPrefix+id, &found.generation) // none is stored for a new name
 		errMoment := pack.Load(b.store, momentPrefix+id, &found.moment)
-		if failed := errors.Join(err, errGeneration, errMoment); errors.Is(failed, store.ErrUnreadable) {
+		errRole := pack.Load(b.store, rolePrefix+id, &found.role) // none is stored for a carer's phone
+		if failed := errors.Join(err, errGeneration, errMoment, errRole); errors.Is(failed, store.ErrUnreadable) {
 			return failed
 		}
 		if err == nil {
@@ -99,6 +103,9 @@ func (b *Slips) load() error {
 
 func (b *Slips) save(made *slip) {
 	b.made[made.id] = made
+	if made.role != roster.RoleCarer { // first, or a crash could leave a slip with more rights than it was given
+		b.store.Put(rolePrefix+string(made.id[:]), pack.Record(made.role))
+	}
 	b.store.Put(invitePrefix+string(made.id[:]), pack.Record(made.invite))
 	if made.generation > 0 {
 		b.store.Put(generationPrefix+string(made.id[:]), pack.Record(made.generation))
@@ -138,7 +145,7 @@ func (b *Slips) Unused() ([]Slip, error) {
 	unused := []Slip{}
 	for _, made := range b.made {
 		if b.usable(made) {
-			unused = append(unused, Slip{Name: made.Name, Ward: made.Ward, Override: made.Override})
+			unused = append(unused, Slip{Name: made.Name, Ward: made.Ward, Override: made.Override, Role: made.role})
 		}
 	}
 	slices.SortFunc(unused, func(x, y Slip) int { return cmp.Or(cmp.Compare(x.Name, y.Name), cmp.Compare(x.Ward, y.Ward)) })
@@ -192,7 +199,7 @@ func (b *Slips) Make(wanted Slip, now roster.Moment) (token wire.Token, err erro
 	if _, err := io.ReadFull(b.random, token[:]); err != nil {
 		return token, err
 	}
-	made := &slip{id: slipID(token), moment: now}
+	made := &slip{id: slipID(token), moment: now, role: wanted.Role}
 	made.invite = invite{Name: wanted.Name, Ward: wanted.Ward, Override: wanted.Override}
 	made.generation = b.generation(made)
 	b.save(made)
@@ -219,7 +226,7 @@ func (b *Slips) Check(join *wire.Join) (Slip, error) {
 	if err != nil {
 		return Slip{}, err
 	}
-	return Slip{Name: made.Name, Ward: made.Ward, Override: made.Override}, nil
+	return Slip{Name: made.Name, Ward: made.Ward, Override: made.Override, Role: made.role}, nil
 }
 
 // Use spends an invitation that has passed Check, and returns the phone's enrolment. An early one needs no witness.
@@ -228,5 +235,5 @@ func (b *Slips) Use(join *wire.Join, early bool) roster.Change {
 	made.UsedBy = roster.IDOf(join.Key)
 	b.save(made)
 	enrolment := &roster.Enrolment{Key: join.Key, Name: made.Name, Ward: made.Ward, Early: early}
-	return roster.Change{Enrol: enrolment, Override: made.Override && !early}
+	return roster.Change{Enrol: enrolment, Override: made.Override && !early, EnrolledAs: made.role}
 }

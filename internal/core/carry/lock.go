@@ -23,14 +23,24 @@ func (s *Store) LockOld(wall int64, handoverKey *[32]byte, random io.Reader) {
 	olderThan := func(age time.Duration) []Item {
 		return slices.DeleteFunc(s.Items(), func(it Item) bool { return it.Locked || max(wall-it.Taken, it.Taken-wall) < age.Milliseconds() })
 	}
-	if len(olderThan(lockAfter)) == 0 {
-		return
+	if len(olderThan(lockAfter)) > 0 {
+		s.lock(olderThan(lockAfter-lockAhead), handoverKey, random)
 	}
+}
+
+// LockAll is LockOld for a phone that may not read what it carries, however new.
+func (s *Store) LockAll(handoverKey *[32]byte, random io.Reader) {
+	if readable := slices.DeleteFunc(s.Items(), func(it Item) bool { return it.Locked }); len(readable) > 0 {
+		s.lock(readable, handoverKey, random)
+	}
+}
+
+func (s *Store) lock(items []Item, handoverKey *[32]byte, random io.Reader) {
 	key, err := stretch.NewKey(handoverKey, random)
 	if err != nil {
 		return
 	}
-	for _, it := range olderThan(lockAfter - lockAhead) {
+	for _, it := range items {
 		st, err := s.Read(it)
 		if err != nil {
 			continue

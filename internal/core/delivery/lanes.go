@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
 )
 
@@ -45,6 +46,9 @@ type Host interface {
 
 // Lanes are all the messages that are waiting to be built or sent.
 type Lanes struct {
+	// HolderKey gives the key of the runs that go to phones which may not read them.
+	HolderKey func() *run.Key
+
 	host      Host
 	clock     *sitetime.Clock
 	transfers *transfer.Scheduler
@@ -148,6 +152,7 @@ type Built struct {
 	lane    Lane
 	term    event.Term
 	message Message
+	asSent  Message // the same, but encrypted if the phone may not read it
 	data    []byte
 	err     error
 }
@@ -197,11 +202,16 @@ func (d *Lanes) jobsAllowed(which Lane) int {
 
 // take removes the first message of a lane, which has yet to be encoded.
 func (d *Lanes) take(c *clients.Session, which Lane) Built {
-	return Built{to: c, lane: which, term: d.history.Term(), message: d.lane(c, which).next()}
+	b := Built{to: c, lane: which, term: d.history.Term(), message: d.lane(c, which).next()}
+	b.asSent = b.message
+	if !c.Client.Member.Role.Reads() {
+		b.asSent = b.message.encrypted(d.HolderKey())
+	}
+	return b
 }
 
 func (b Built) encode() Built {
-	b.data, b.err = b.message.encode()
+	b.data, b.err = b.asSent.encode()
 	return b
 }
 

@@ -11,6 +11,7 @@
 //     and says what it has.
 //  4. Messages are built only a little ahead of the channel, since each may hold a page in memory.
 //  5. A message that was built in one term is not sent in another.
+//  6. No record goes to a phone that may not read, unless it is encrypted (encrypted.go).
 package delivery
 
 import (

@@ -160,7 +160,7 @@ func (b *Books) RosterChanged() {
 
 func (b *Books) trusts(author event.PhoneID) bool {
 	member, listed := b.history.Roster.Member(author)
-	return listed && !member.Revoked
+	return listed && !member.Revoked && member.Role.Writes()
 }
 
 func (b *Books) forget(client *clients.Client) {

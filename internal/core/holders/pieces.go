@@ -39,7 +39,7 @@ func (a *author) carrying(ids stretch.Range) (holders []*clients.Session, to uin
 	var copies []carried
 	for _, c := range a.copies {
 		switch {
-		case c.by.session.Closed || c.by.list.Rivals.Overlaps(c.ids):
+		case c.by.session.Closed || !c.by.client.Member.Role.Reads() || c.by.list.Rivals.Overlaps(c.ids):
 		case c.ids.Has(ids.At(ids.From)):
 			copies = append(copies, c)
 		case ids.Has(c.ids.At(c.ids.From)):

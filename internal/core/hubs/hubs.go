@@ -148,7 +148,7 @@ func isSlow(h *clients.Client, earlier bool) bool {
 // shortlist is the phones that belong on the list, the best first.
 func (l *List) shortlist(now time.Duration) (best []*listener) {
 	ranked := slices.DeleteFunc(slices.Clone(l.listeners), func(one *listener) bool {
-		return len(one.Self.Addresses) == 0 || now-one.lastOnline > listedFor || one.client.Member.Revoked
+		return len(one.Self.Addresses) == 0 || now-one.lastOnline > listedFor || one.client.Member.Revoked || !one.client.Member.Role.Reads()
 	})
 	slices.SortStableFunc(ranked, func(a, b *listener) int { return a.Self.Compare(b.Self) })
 	ofWard := map[string]int{}

@@ -216,7 +216,7 @@ func (m *Mesh) promising(c *candidate) bool {
 		return m.running-l.began < patience
 	}
 	member, _ := m.member(c.Phone) // one that is not listed may have been enrolled since this phone saw a server
-	return m.now >= c.restUntil && !member.Revoked
+	return m.now >= c.restUntil && !member.Revoked && member.Role.Reads()
 }
 
 // leaveHubs closes the links to the hubs that have answered, but for some.

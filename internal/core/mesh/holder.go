@@ -106,7 +106,7 @@ func (m *Mesh) hold(parcel []byte) (proof []byte) {
 		return nil
 	}
 	author, trusted := m.member(packed.IDs.Phone)
-	if !trusted || author.Phone == m.self.Phone {
+	if !trusted || !author.Role.Writes() || author.Phone == m.self.Phone {
 		return nil
 	}
 	chain, err := packed.Open(m.cfg.Site, author.Key)

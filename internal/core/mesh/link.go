@@ -196,7 +196,7 @@ func (m *Mesh) transcript(l *link, signerDialled bool, signers, others *wire.Pee
 
 func (m *Mesh) admit(l *link) error {
 	peer, trusted := m.member(l.proof.Phone)
-	if !trusted || !peer.Key.Signed(trust.ForPeerProof, m.transcript(l, !l.dialled, l.theirs, l.mine), l.proof.Signature) {
+	if !trusted || l.dialled && !peer.Role.Reads() || !peer.Key.Signed(trust.ForPeerProof, m.transcript(l, !l.dialled, l.theirs, l.mine), l.proof.Signature) {
 		return errStranger
 	}
 	l.peer = peer.Phone
@@ -228,6 +228,9 @@ func (m *Mesh) dispatch(l *link, message wire.Message) error {
 	case *wire.Roster:
 		return m.cfg.Phone.MergeRoster(message.Pieces)
 	case *wire.Watch, *wire.Posts, *wire.NextPosts:
+		if !m.reads(l.peer) || !m.reads(m.self.Phone) {
+			return nil
+		}
 		return m.view.Receive(l.viewRoute(), message)
 	}
 	if l.dialled {

@@ -90,6 +90,9 @@ type Mesh struct {
 	enabled bool
 	halted  bool
 	inRound bool
+	// addresses is where the host listens. Others are told of those only if the phone may be a hub.
+	addresses []string
+	mayRead   bool
 
 	wall    int64
 	now     time.Duration // since the host's start; it paces all that is done now and then
@@ -123,6 +126,7 @@ type Mesh struct {
 // New makes a Mesh that does nothing until it is enabled.
 func New(cfg Config) *Mesh {
 	m := &Mesh{cfg: cfg, self: wire.Hub{Phone: roster.IDOf(cfg.Secret.Key())}, proofKeys: map[event.PhoneID][]byte{}}
+	m.mayRead = m.reads(m.self.Phone)
 	m.openView()
 	m.loadHubs()
 	m.readRoster()
@@ -148,10 +152,11 @@ func (m *Mesh) SetEnabled(now clock.Now, enabled bool) {
 func (m *Mesh) Listening(addresses []string, powered bool) {
 	addresses = slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return len(a) > wire.MaxAddressBytes })
 	addresses = addresses[:min(len(addresses), wire.MaxAddresses)]
-	if !slices.Equal(addresses, m.self.Addresses) {
+	if !slices.Equal(addresses, m.addresses) {
 		m.reachedTo = 0
 	}
-	m.self.Addresses, m.self.Powered = addresses, powered
+	m.addresses, m.self.Powered = addresses, powered
+	m.followOwnRole()
 }
 
 // Self is this phone as others should know it.
@@ -163,6 +168,7 @@ func (m *Mesh) Reached() bool { return m.now < m.reachedTo }
 // Drain ends a batch of inputs. It also returns the phone's own writes that have become copied.
 func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ranges) {
 	m.advance(now)
+	m.followOwnRole()
 	if s.Halted && !m.halted {
 		m.view.Clear()
 	}
@@ -186,7 +192,9 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 			}
 			m.flushHub()
 		}
-		m.stepView()
+		if m.mayRead {
+			m.stepView()
+		}
 		copied = m.newlyCopied()
 	} else {
 		m.closeAll()
@@ -227,15 +235,19 @@ type siteFacts struct {
 	phones int // those that are still in use
 }
 
-// followRoster shuts out peers that have been revoked, and counts the wards again.
+// followRoster shuts out peers that have been revoked, stops showing records to those that may no longer read, and counts the wards again.
 func (m *Mesh) followRoster() {
 	if len(m.links) == 0 || m.site.vector.Len() == m.cfg.Roster.Length() {
 		return
 	}
 	m.readRoster()
 	for _, l := range slices.Clone(m.links) {
-		if _, trusted := m.member(l.peer); l.peer != 0 && !trusted {
+		switch peer, trusted := m.member(l.peer); {
+		case l.peer == 0:
+		case !trusted, l.dialled && !peer.Role.Reads():
 			m.close(l)
+		case !peer.Role.Reads():
+			m.view.Closed(live.Link(l.number))
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (m *Mesh) openView() {
 		Site: m.cfg.Site, Secret: m.cfg.Secret, Self: m.self.Phone, Boot: m.cfg.Boot, Phone: m.cfg.Phone,
 		KeyOf: func(phone event.PhoneID) (trust.Key, bool) {
 			member, trusted := m.member(phone)
-			return member.Key, trusted
+			return member.Key, trusted && member.Role.Writes()
 		},
 		Send: func(number live.Link, message wire.Message) {
 			l := m.find(Link(number))

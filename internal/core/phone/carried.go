@@ -16,6 +16,8 @@ const (
 	// Carried writes take at most one part in so many of the budget. They push out the charts that the phone keeps to read.
 	carriedShare = 4
 	lockEvery    = 10 * time.Minute
+	// A phone that may not read locks all that it carries this often.
+	lockAllEvery = 2 * time.Second
 )
 
 var errBadRanges = errors.New("ranges of ids that are out of order")
@@ -87,11 +89,16 @@ func (p *Phone) tendCarried(now clock.Now) {
 	if p.carried.TakeDamaged() > 0 {
 		p.noteDamage("some writes that this phone carried for others are damaged; their other copies stand")
 	}
-	if p.carried.Bytes() == 0 || max(now.Wall-p.lockedAt, p.lockedAt-now.Wall) < lockEvery.Milliseconds() {
+	since := time.Duration(max(now.Wall-p.lockedAt, p.lockedAt-now.Wall)) * time.Millisecond
+	mayRead := p.role.current.Reads()
+	if p.carried.Bytes() == 0 || since < lockAllEvery || mayRead && since < lockEvery {
 		return
 	}
 	p.lockedAt = now.Wall
-	if key, ok := p.roster.HandoverKey(); ok {
+	switch key, ok := p.roster.HandoverKey(); {
+	case ok && mayRead:
 		p.carried.LockOld(now.Wall, &key, p.cfg.Random)
+	case ok:
+		p.carried.LockAll(&key, p.cfg.Random)
 	}
 }

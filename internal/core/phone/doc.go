@@ -34,6 +34,7 @@
 //	outbox.go      the phone's own writes; submit.go sends them; outboxstore.go and receipts.go store them
 //	forms.go       the tokens by which a write that is entered twice counts once
 //	seen.go        what a write says that its author had seen; recall.go and unheld.go help it
+//	role.go        what the phone may do; user.go is who is using it
 //	sync.go        reports, and the runs that a server sends to be kept
 //	shares.go      the erasure-coded shares that it holds
 //	serve.go       answers to a rebuilding server; transfer.go sends them in pieces

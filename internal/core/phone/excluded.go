@@ -74,7 +74,7 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 		}
 		r, err := p.runStore.Read(it)
 		if err == nil && p.roster.CanVerify(it.Signer, it.Span) {
-			err = r.Verify(roster.EverSealed{Roster: p.roster})
+			err = r.Checkable().Verify(roster.EverSealed{Roster: p.roster})
 		}
 		if err == nil {
 			answer.Runs = append(answer.Runs, r)

@@ -215,6 +215,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.batch = nil
 	clear(l.downloads)
 	l.asking = asking{}
+	p.outbox.offerHeldAgain()
 	p.outbox.unsend()
 	l.term = m.Term
 	p.resumeUnreceipted(l.welcomed)

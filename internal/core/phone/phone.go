@@ -99,10 +99,13 @@ type Phone struct {
 	charts      *charts
 	remnants    remnants
 	recall      recall
-	link        *link      // nil while there is no connection
-	rehearsal   *rehearsal // nil unless one is under way on that connection
-	begun       begun      // of earlier connections
-	sentTo      string     // where a spare last said that the leader is
+	role        role
+	user        User
+	signedIn    roster.Carer // as the roster had the user when they gave their PIN
+	link        *link        // nil while there is no connection
+	rehearsal   *rehearsal   // nil unless one is under way on that connection
+	begun       begun        // of earlier connections
+	sentTo      string       // where a spare last said that the leader is
 
 	agreed        *trust.KitCode // see KitAgreed
 	acquaintances *acquaintances // nil until the first note is made
@@ -224,6 +227,9 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 		return event.ID{}, err
 	}
 	if !repeated {
+		if w, err = p.asAuthored(w); err != nil {
+			return event.ID{}, err
+		}
 		notice = p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: p.fieldsOf(w, now), Body: w.Body}, w.Form)
 	}
 	p.out.Notices = append(p.out.Notices, notice)
@@ -237,6 +243,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 	p.decideOnSleep(now)
 	p.reread(now)
 	p.sweepShares(now)
+	p.followRole()
 	p.drainMesh(now)
 	p.tendCarried(now)
 	p.keepToBudget(now)

@@ -42,7 +42,7 @@ func (p *Phone) checkRun(it runstore.Item) {
 	if _, known := p.roster.ServerOf(r.Seal.Signer()); err != nil || !known {
 		return
 	}
-	if err = r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
+	if err = r.Checkable().Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 		p.setAside(it, err)
 	}
 }

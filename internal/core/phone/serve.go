@@ -121,5 +121,8 @@ func (p *Phone) Read(it runstore.Item) ([]event.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Encrypted() {
+		return nil, ErrEncrypted
+	}
 	return r.Open()
 }

@@ -165,7 +165,7 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 		runs = append(runs, own)
 	}
 	for i, r := range runs {
-		if err := r.Verify(p.roster); err != nil {
+		if err := r.Checkable().Verify(p.roster); err != nil {
 			return err
 		}
 		isOwn := i >= len(m.Runs)

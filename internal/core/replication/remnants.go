@@ -54,7 +54,7 @@ func (m *Recopier) offerRemnants(mending Mending) {
 			k.remnants = nil
 		}
 		k.remnants = slices.DeleteFunc(k.remnants, has[c.Client].Overlaps)
-		if len(k.remnants) == 0 && r.lanes.Idle(c, delivery.Bulk) {
+		if len(k.remnants) == 0 && r.lanes.Idle(c, delivery.Bulk) && c.Client.Member.Role.Reads() { // slices are not encrypted
 			room[c] = spareRoom(c.Client, mending)
 		}
 	}

@@ -53,18 +53,19 @@ type Status struct {
 
 // PhoneStatus is one line of the roster.
 type PhoneStatus struct {
-	Name        string    `json:"name"`
-	Ward        string    `json:"ward"`
-	Online      bool      `json:"online"`
-	Heard       bool      `json:"heard"`
-	Sending     bool      `json:"sending"`
-	Slow        bool      `json:"slow"`
-	NoRoom      bool      `json:"no_room"` // it is connected, and cannot write to its disk
-	Revoked     bool      `json:"revoked"`
-	Retiring    bool      `json:"retiring"` // it has yet to erase itself
-	Retired     bool      `json:"retired"`  // it has, and is revoked too
-	WrittenOff  bool      `json:"written_off"`
-	LastContact time.Time `json:"last_contact,omitzero"` // with this server, since it started
+	Name        string      `json:"name"`
+	Ward        string      `json:"ward"`
+	Role        roster.Role `json:"role"`
+	Online      bool        `json:"online"`
+	Heard       bool        `json:"heard"`
+	Sending     bool        `json:"sending"`
+	Slow        bool        `json:"slow"`
+	NoRoom      bool        `json:"no_room"` // it is connected, and cannot write to its disk
+	Revoked     bool        `json:"revoked"`
+	Retiring    bool        `json:"retiring"` // it has yet to erase itself
+	Retired     bool        `json:"retired"`  // it has, and is revoked too
+	WrittenOff  bool        `json:"written_off"`
+	LastContact time.Time   `json:"last_contact,omitzero"` // with this server, since it started
 	// LastContactBefore is with an earlier server, by the newest checkpoint that a phone has brought.
 	LastContactBefore time.Time `json:"last_contact_before,omitzero"`
 	// CopiedLocked is when the phone last woke by itself and synced with this server, with its screen off and on its battery.
@@ -119,7 +120,7 @@ func MirrorsOf(h *history.History, table *clients.Table, own trust.Key) []Mirror
 
 // PhoneOf is one line of the roster, but for Sending and LastContactBefore. Its client is nil if it has not connected.
 func PhoneOf(m roster.Member, h *clients.Client) PhoneStatus {
-	p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff, Retiring: m.Retiring && !m.Revoked, Retired: m.Retired}
+	p := PhoneStatus{Name: m.Label, Ward: m.Ward, Role: m.Role, Revoked: m.Revoked, WrittenOff: m.WrittenOff, Retiring: m.Retiring && !m.Revoked, Retired: m.Retired}
 	if h != nil {
 		p.Online = h.Ready
 		p.Heard = h.HandedOver()

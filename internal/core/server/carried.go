@@ -90,8 +90,11 @@ func (s *Server) keysFor(ids stretch.Ranges) holders.Keys {
 	return keys
 }
 
-// unlockCarried lets a fenced holder read what it has locked. It could ask this server for the same records anyway.
+// unlockCarried lets a fenced holder read what it has locked. If its role lets it read, it could ask for the same records anyway.
 func (s *Server) unlockCarried(c *session, locks []stretch.SealedKey) {
+	if !c.Client.Member.Role.Reads() {
+		return
+	}
 	var m wire.Unlock
 	for _, sealed := range locks {
 		if key, ok := sealed.Open(s.cfg.HandoverKeys...); ok {
@@ -189,7 +192,7 @@ func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool)
 	// stolen phone brings it.
 	author, _ := s.everEnrolled(e.ID.Phone)
 	doubted := author.Revoked && (holder.Revoked || !author.Written.Has(e.ID))
-	if doubted || len(stamps) > 0 && s.rebuild.filler.Refuted(stamps[0]) {
+	if doubted || s.forbidden(e.ID) || len(stamps) > 0 && s.rebuild.filler.Refuted(stamps[0]) {
 		if s.rebuild.review.Hold(&e); !s.rebuild.review.Has(e.ID) {
 			return holders.Declined
 		}

@@ -77,6 +77,7 @@ func (s *Server) lacked(span event.Span) event.Spans {
 
 // ReceiveRun keeps a run under its seal, and returns the positions that it may fill.
 func (s *Server) ReceiveRun(r run.Run) (event.Spans, error) {
+	r = s.decrypted(r)
 	if s.rebuild.salvager.ReceiveRun(r) {
 		return nil, ErrExcluded
 	}
@@ -139,7 +140,7 @@ func (s *Server) CountHeld(set event.Spans) int { return s.ledger.CountHeld(set)
 type ReceivedWrites struct {
 	New       int `json:"new"`
 	Known     int `json:"known"`      // they were in the history already
-	ForReview int `json:"for_review"` // the phone is revoked
+	ForReview int `json:"for_review"` // the phone is revoked, or is not a carer's
 	Refused   int `json:"refused"`    // they are malformed, or another phone's
 }
 
@@ -158,7 +159,7 @@ func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *Recei
 			tally.Refused++
 		case s.history.HasEvent(e.ID):
 			tally.Known++
-		case author.Revoked:
+		case author.Revoked || s.forbidden(e.ID):
 			if err := s.ImportForReview(e); err != nil {
 				return err
 			}

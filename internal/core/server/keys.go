@@ -11,7 +11,7 @@ const lateDealKey = "supgrade"
 
 // dealKeys gives a phone that is about to be welcomed its keys, unless it has them.
 func (s *Server) dealKeys(c *session) {
-	if s.cfg.Dealer == nil || c.Client.Mirror != nil {
+	if s.cfg.Dealer == nil || c.Client.Mirror != nil || s.cfg.Rehearsal != nil {
 		return
 	}
 	if keys := s.cfg.Dealer.KeysOf(c.Client.Member.Phone); keys.Fingerprint() != s.members.gate.Proof(c).Keys {

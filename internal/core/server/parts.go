@@ -190,6 +190,7 @@ func (s *Server) loadAir() {
 	a := &s.air
 	a.transfers = transfer.New(carrier{s})
 	a.lanes = delivery.NewLanes(courier{s}, s.clock, a.transfers, s.history, s.cfg.Workers)
+	a.lanes.HolderKey = s.holderKey
 	a.sealer = delivery.NewSealer(s.history, s.clients, s.cfg.Identity.Secret)
 	a.sealer.PartBytes = s.cfg.PartBytes
 }

@@ -12,10 +12,15 @@ import (
 // A Slip is an invitation that can still be used.
 type Slip = admission.Slip
 
-// Invite makes a one-use invitation, and cancels any earlier one in the name, whichever server made it.
-// With override, the enrolment does not wait for other phones to hold it.
+// Invite is MakeSlip for a carer's phone. With override, the enrolment does not wait for other phones to hold it.
 func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, error) {
-	if err := admission.CheckNames(name, ward); err != nil {
+	return s.MakeSlip(Slip{Name: name, Ward: ward, Override: override})
+}
+
+// MakeSlip makes a one-use invitation, and cancels any earlier one in the name, whichever server made it.
+func (s *Server) MakeSlip(slip Slip) (wire.Invitation, error) {
+	name := slip.Name
+	if err := admission.CheckNames(name, slip.Ward); err != nil {
 		return wire.Invitation{}, err
 	}
 	if len(s.cfg.Addresses) == 0 {
@@ -31,7 +36,7 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 		return wire.Invitation{}, err
 	}
 	now := roster.Moment{Term: s.terms.Open(), Time: s.clock.Agreed()}
-	token, err := s.members.slips.Make(Slip{Name: name, Ward: ward, Override: override}, now)
+	token, err := s.members.slips.Make(slip, now)
 	return wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site, Token: token}, err
 }
 

@@ -62,6 +62,7 @@ func (s *Server) noteHandedOver(c *session, ago time.Duration) {
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(b *sequencer.Batch) bool {
+	s.refuseForbidden(b)
 	stamped := s.writes.sequencer.StampBatch(b, s.terms.SinceRoster())
 	for _, refused := range stamped.Refused {
 		s.send(b.From, refused)
@@ -77,7 +78,11 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 	if len(b.Events) > replication.LiveWrites {
 		s.convert(stamped.Lots.Among(stamped.Fresh), b.From)
 	}
-	s.writes.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
+	if b.From.Client.Member.Role.Reads() {
+		s.writes.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
+	} else if len(stamped.Lots) > 0 { // it could not read the index in an ordinary receipt
+		s.writes.receipts.OweLots(b.From, stamped.Lots)
+	}
 	return true
 }
 

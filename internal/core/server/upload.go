@@ -79,6 +79,7 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 // complete acts on an answer, which is nil if it is spoiled.
 func (s *Server) complete(u *upload, answer wire.Message) error {
 	c := u.session
+	s.decryptAnswer(answer)
 	switch {
 	case u.scraps:
 		s.takeScraps(u, answer)

@@ -67,6 +67,10 @@ type Change struct {
 	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
 	// Trace lists void entries of which a retiring phone had only the index.
 	Trace *Trace `cbor:"74,keyasint,omitempty"`
+	// Role says what a phone may do from now on.
+	Role *RoleChange `cbor:"240,keyasint,omitempty"`
+	// Carers are added, given new PINs, or removed.
+	Carers []Carer `cbor:"241,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
@@ -75,6 +79,8 @@ type Change struct {
 	MarksUnlinked bool `cbor:"110,keyasint,omitempty"`
 	// Override goes with an Enrolment that the operator let through before other phones held it.
 	Override bool `cbor:"31,keyasint,omitempty"`
+	// EnrolledAs goes with an Enrolment: the phone's first role.
+	EnrolledAs Role `cbor:"243,keyasint,omitempty"`
 	// Joined goes with an Enrolment: its time, in Unix milliseconds.
 	Joined int64 `cbor:"62,keyasint,omitempty"`
 	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
@@ -86,7 +92,7 @@ type Change struct {
 	// Bounded goes with Stamped: no position beyond that is trusted. Without it, as before 0.6.0, the record's own term
 	// is too, and an empty Stamped stands for all of the earlier terms.
 	Bounded bool `cbor:"70,keyasint,omitempty"`
-	// Written goes with a Revoke: the writes that the phone was known to have made, and that were not yet safe.
+	// Written goes with a Revoke or a Role: the writes that the phone was known to have made, and that were not yet safe.
 	Written stretch.Ranges `cbor:"140,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
@@ -200,6 +206,9 @@ type Member struct {
 	Bounded    bool           // as in its revocation
 	// ErasedBoots is those of the device that retired. Servers up to 0.5.0 did not record them.
 	ErasedBoots []uint64
+	Role        Role
+	// WrittenAsCarer is the writes that were known of, and were not yet safe, when it stopped being a carer's phone.
+	WrittenAsCarer stretch.Ranges
 }
 
 // A Vector says how much of a roster is held: for each term, records 1 to n.

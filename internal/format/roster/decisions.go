@@ -114,6 +114,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 
 func (c Change) byOperator() bool {
 	return c.Revoke != 0 || c.Retire != 0 || c.Close != nil || c.WriteOff != nil || c.RevokeServer != nil || c.KitChange != nil || c.Token != nil || c.Cancel != nil || c.Assign != nil ||
+		c.Role != nil || len(c.Carers) > 0 ||
 		len(c.Dismiss) > 0 || len(c.Reject) > 0 || c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
 }
 

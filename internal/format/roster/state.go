@@ -24,6 +24,7 @@ type state struct {
 	standbys     []Standby
 	servers      []Sighting
 	settings     map[string]string
+	carers       map[string]Carer // by CarerKey
 	writtenOff   event.Spans
 	givenUp      event.Spans
 	closed       bool
@@ -99,7 +100,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 		id := IDOf(c.Enrol.Key)
 		r.admit(Member{
 			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
-			Early: c.Enrol.Early, Override: c.Override, Record: at, Joined: c.Joined,
+			Early: c.Enrol.Early, Override: c.Override, Record: at, Joined: c.Joined, Role: c.EnrolledAs,
 		})
 	case c.Clone != nil:
 		if i, ok := r.byLine[c.Clone.Phone]; ok {
@@ -145,6 +146,10 @@ func (r *Roster) apply(at event.Position, c Change) {
 		if i, ok := r.byLine[c.Assign.Line]; ok {
 			r.members[i].Ward = c.Assign.Ward
 		}
+	case c.Role != nil:
+		r.changeRole(*c.Role, c.Written)
+	case len(c.Carers) > 0:
+		r.changeCarers(c.Carers)
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff, c.Unsent)
 	case len(c.Reached) > 0:

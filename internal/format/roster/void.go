@@ -91,6 +91,8 @@ func (r *Roster) replaceHeld(later Change) {
 			return c.Set.Name == later.Set.Name && !later.Set.Default
 		case c.Assign != nil && later.Assign != nil:
 			return c.Assign.Line == later.Assign.Line
+		case c.Role != nil && later.Role != nil:
+			return c.Role.Phone == later.Role.Phone
 		case c.WriteOff != nil && later.WriteOff != nil:
 			return c.WriteOff.Line == later.WriteOff.Line && len(c.WriteOff.Gap.Minus(later.WriteOff.Gap)) == 0
 		case c.Standby != nil && later.Standby != nil:
@@ -163,6 +165,10 @@ func (r *Roster) wouldChange(act Act) bool {
 		return line(c.Retire, func(m Member) bool { return !m.Retiring })
 	case c.Assign != nil:
 		return line(c.Assign.Line, func(m Member) bool { return m.Ward != c.Assign.Ward })
+	case c.Role != nil:
+		return line(c.Role.Phone, func(m Member) bool { return m.Role != c.Role.Role })
+	case len(c.Carers) > 0:
+		return slices.ContainsFunc(c.Carers, r.wouldChangeCarer)
 	case c.WriteOff != nil && c.WriteOff.Line != 0:
 		return line(c.WriteOff.Line, func(m Member) bool { return m.WrittenOff == c.WriteOff.Undo })
 	case c.WriteOff != nil && c.WriteOff.Undo:

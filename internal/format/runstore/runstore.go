@@ -68,7 +68,7 @@ func (s *Store) Read(it Item) (r run.Run, err error) {
 	if keyOf(&r) != it.Key {
 		return r, store.ErrDamaged
 	}
-	return r, r.CheckParts()
+	return r, r.Checkable().CheckParts()
 }
 
 // ErrNoIndex is returned for a run that cannot be read, because no copy of its index is held.

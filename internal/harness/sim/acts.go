@@ -82,6 +82,16 @@ func (d *device) changeWard(l line) {
 	d.world.asOperator(func(chief *leader) error { return chief.core.ChangeWard(d.name, l.options["ward"]) })
 }
 
+func (d *device) changeRole(l line) {
+	d.world.asOperator(func(chief *leader) error {
+		var role roster.Role
+		if err := role.UnmarshalText([]byte(l.options["role"])); err != nil {
+			return err
+		}
+		return chief.core.ChangeRole(d.name, role)
+	})
+}
+
 // paperwork is an act that harms no phone. It is often made while most are away, and followed by the server's death.
 func (a *author) paperwork() {
 	if a.IntN(2) == 0 {

@@ -62,6 +62,7 @@ var operatorSteps = map[scenario.Action]func(*device, line){
 	"phone_cloned":             (*device).clone,
 	scenario.OperatorWritesOff: (*device).writeOff,
 	"operator_moves":           (*device).changeWard,
+	"operator_gives_role":      (*device).changeRole,
 	"operator_retires":         (*device).retire,
 	"operator_revokes":         (*device).revoke,
 }

@@ -45,6 +45,7 @@ func (h *Host) rehearsePart(ctx context.Context, live *core, of event.Spans, res
 	cfg := h.cfg.Server
 	cfg.Identity = h.Identity()
 	cfg.DirectoryKey = h.folder.Identity.DirectoryKey()
+	cfg.Dealer = h.dealer
 	cfg.Workers = max(1, h.cfg.Workers/2)
 	cfg.Rehearsal = server.NewRehearsal(of, live.transferring.Load)
 	s, err := server.Open(disk.Store, disk.FileCache, cfg, h.Now())

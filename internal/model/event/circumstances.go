@@ -12,6 +12,10 @@ const (
 	NoServer
 	// InTouch adds that it was passing its writes to colleagues through a hub.
 	InTouch
+	// SignedIn says that the carer whom the body names as its "recorder", or else in "by", had given their PIN.
+	SignedIn
+	// WithoutPIN says that the site had carers on its roster, and that nobody's PIN vouches for the names in the body.
+	WithoutPIN
 )
 
 // WithCircumstances returns the fields with exactly those flags.

@@ -88,3 +88,12 @@ func (d *Dealer) Private(public [32]byte) *ecdh.PrivateKey {
 	}
 	return nil
 }
+
+// HolderKey encrypts the copies on phones that may not read them.
+func (d *Dealer) HolderKey() [32]byte { return HolderKeyOf(d.rescue[len(d.rescue)-1].private) }
+
+// HolderKeyOf works that out from the rescue key with the largest quorum. So those copies can be rescued without the kit,
+// by as many phones as open any rescue file.
+func HolderKeyOf(rescue *ecdh.PrivateKey) [32]byte {
+	return [32]byte(derive(rescue.Bytes(), "holder key", 32))
+}

@@ -701,6 +701,77 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /roles:
+    post:
+      operationId: changeRole
+      summary: Say what a phone may do
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [phone, role]
+              properties: { phone: { type: string }, role: { $ref: "#/components/schemas/PhoneRole" } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /carers:
+    get:
+      operationId: getCarers
+      summary: The carers on the roster
+      x-role: read
+      responses:
+        "200":
+          description: Their names
+          content: { application/json: { schema: { type: object, required: [names], properties: { names: { $ref: "#/components/schemas/Texts" } } } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: addCarers
+      summary: Add carers, or replace their PINs
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Carers" } } }
+      responses:
+        "201":
+          description: Their PINs, which are never shown again
+          content: { application/json: { schema: { $ref: "#/components/schemas/Carers" } } }
+        "202":
+          description: The same, but fewer than three phones hold the change
+          content: { application/json: { schema: { $ref: "#/components/schemas/Carers" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /carer-lists:
+    post:
+      operationId: readCarerList
+      summary: Say how a list of carers is understood, and change nothing
+      x-role: operator
+      requestBody:
+        required: true
+        content: { text/plain: { schema: { type: string } } }
+      responses:
+        "200":
+          description: The carers
+          content: { application/json: { schema: { $ref: "#/components/schemas/Carers" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /carer-removals:
+    post:
+      operationId: removeCarers
+      summary: End carers' PINs
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [names], properties: { names: { $ref: "#/components/schemas/Texts" } } } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /revocations:
     post:
       operationId: revoke
@@ -1434,6 +1505,7 @@ components:
             properties:
               name: { type: string }
               ward: { type: string }
+              role: { $ref: "#/components/schemas/PhoneRole" }
               online: { type: boolean }
               heard: { type: boolean }
               no_room: { type: boolean }
@@ -1466,3 +1538,21 @@ components:
         name: { type: string }
         ward: { type: string }
         override: { type: boolean }
+        role: { $ref: "#/components/schemas/PhoneRole" }
+
+    PhoneRole: { type: string, enum: [carer, reader, holder] }
+
+    Carers:
+      type: object
+      required: [carers]
+      properties:
+        carers:
+          type: array
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: { type: string }
+              pin: { type: string, description: "4 to 12 digits. If a request has none, one is drawn." }
+        new_pins: { type: boolean, description: "In a request: replace the PINs of these carers, who are on the roster already." }
+        unchanged: { type: array, items: { type: string }, description: "In an answer: those who were on the roster already, and keep their PINs." }

@@ -82,16 +82,13 @@ func (a *api) act(w http.ResponseWriter, r *http.Request, f func(*server.Server)
 }
 
 func (a *api) invite(w http.ResponseWriter, r *http.Request) error {
-	var in struct {
-		Name, Ward string
-		Override   bool
-	}
+	var in server.Slip
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
 	var invitation wire.Invitation
 	err := a.change(r, func(s *server.Server) (err error) {
-		invitation, err = s.Invite(in.Name, in.Ward, in.Override)
+		invitation, err = s.MakeSlip(in)
 		return err
 	})
 	if err != nil {

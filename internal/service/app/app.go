@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/rtc/direct"
@@ -83,12 +84,13 @@ type App struct {
 	typed        []string       // a server's address, from the user
 	lastZone     *time.Location // see zone
 
-	chartsErased bool // since a server said that the phone is revoked
+	chartsErased bool                   // since a server said that the phone is revoked, or may not read
+	encrypted    map[runstore.Item]bool // the runs that it was given while it was a holder
 }
 
 // Open starts the app on whatever its stores hold.
 func Open(cfg Config) (*App, error) {
-	a := &App{cfg: cfg, board: loadBoard(cfg.Cache), answers: map[event.Entity]*answer{}}
+	a := &App{cfg: cfg, board: loadBoard(cfg.Cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {

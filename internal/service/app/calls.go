@@ -33,6 +33,9 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 	if method != "status" && a.host == nil {
 		return nil, errNotJoined
 	}
+	if err := a.checkRole(method); err != nil {
+		return nil, err
+	}
 	return a.query(method, argument)
 }
 
@@ -65,6 +68,12 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.handoverFile)
 	case "due":
 		return call(argument, sure(a.due))
+	case "carers":
+		return json.Marshal(a.carers())
+	case "signIn":
+		return call(argument, sure(a.signIn))
+	case "useWithoutPin":
+		return call(argument, sure(a.useWithoutPIN))
 	case "find":
 		return call(argument, sure(a.find))
 	case "chart":

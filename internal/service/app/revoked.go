@@ -1,6 +1,6 @@
 package app
 
-// eraseCharts empties the cache of a revoked phone, once, and reports whether it did so now. None of it is a copy that
+// eraseCharts empties the cache of a phone that is revoked or may not read, once, and reports whether it did so now. None of it is a copy that
 // anything rests on. What the engine holds goes only as the server releases it.
 func (a *App) eraseCharts() bool {
 	if a.chartsErased {
@@ -16,6 +16,7 @@ func (a *App) eraseCharts() bool {
 	a.saving = saving{}
 	a.behind = behind{}
 	a.listed = listed{}
+	a.open = opened{}
 	clear(a.answers)
 	a.version++
 	return true

@@ -68,7 +68,7 @@ func (a *App) dropSettled(self event.PhoneID) {
 	settled := func(id event.ID) (revoked bool) {
 		a.host.Do(func(p *phone.Phone, _ clock.Now) {
 			author, _ := p.Roster().Member(id.Phone)
-			revoked = author.Revoked && !author.Retired && !author.Written.Has(id)
+			revoked = author.Revoked && !author.Retired && !author.Written.Has(id) || p.Roster().Rejected(id)
 		})
 		return id.Phone != self && (revoked || a.stampedQuery.stamped.Has(id))
 	}

@@ -17,6 +17,7 @@ const farBehind = 10_000
 
 // Status is what the frame around every screen shows.
 type Status struct {
+	People
 	Site       string          `json:"site"` // the key of the site that the phone has joined, or has asked to
 	Enrolled   bool            `json:"enrolled"`
 	Name       string          `json:"name"`
@@ -65,6 +66,7 @@ func (a *App) status() Status {
 	s.Site = hex.EncodeToString(engine.Site[:])
 	s.Heard = s.Online || engine.Online && (engine.NoRoom || engine.Self.Revoked)
 	s.NoRoom = engine.NoRoom
+	s.People = a.people(engine)
 	s.Copies = a.copies(engine)
 	needs := a.host.Needs()
 	s.WaitingFor = needs.WaitingFor

@@ -104,6 +104,7 @@ func (a *App) wardsOf(chains []event.Entity) (wards []string) {
 func (a *App) staffOf(wards []string) (staff []roster.Member) {
 	self := a.host.Status().Self
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { staff = slices.Clone(p.Roster().Members()) })
+	staff = slices.DeleteFunc(staff, func(m roster.Member) bool { return !m.Role.Writes() })
 	serves, anyone := map[string]bool{"": true}, false
 	staffed := roster.Wards(slices.Values(staff))
 	for _, ward := range wards {

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -71,6 +72,10 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		if a.cfg.Shred != nil {
 			_ = a.cfg.Shred() // it is tried again at the next call
 		}
+		return a.status(), erased, nil
+	}
+	if !engine.Self.Role.Reads() {
+		erased := a.eraseCharts()
 		return a.status(), erased, nil
 	}
 	a.chartsErased = false
@@ -186,7 +191,7 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 			return keeps(e, entity, author, self)
 		}
 		a.pace.unread = 0
-		for _, it := range a.files().Unread(p.RunStore().Items()) {
+		for _, it := range a.files().Unread(a.readableItems(p)) {
 			if !wanted(it) || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
 				unread = unread || wanted(it)
@@ -200,6 +205,10 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 
 func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry, int) bool) {
 	entries, err := p.Read(it)
+	if errors.Is(err, phone.ErrEncrypted) {
+		a.encrypted[it] = true
+		return
+	}
 	if err != nil && !slices.Contains(p.RunStore().Items(), it) {
 		return // the engine has dropped it as damaged, and will fetch it again
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	inviteCommand   command[inviteArgs, string]     = "/invite"
+	inviteCommand   command[server.Slip, string]    = "/invite"
 	revokeCommand   command[[]string, struct{}]     = "/revoke"
 	writeOffCommand command[writeOffArgs, struct{}] = "/write-off"
 
@@ -19,22 +19,22 @@ const (
 	confirmRosterCommand command[struct{}, struct{}]      = "/confirm-roster"
 )
 
-type inviteArgs struct {
-	Name, Ward string
-	Override   bool
+// Invite is MakeSlip for a carer's phone. With override, the enrolment does not wait for other phones to hold it.
+func (c *Client) Invite(ctx context.Context, name, ward string, override bool) (link string, err error) {
+	return c.MakeSlip(ctx, server.Slip{Name: name, Ward: ward, Override: override})
 }
 
-// Invite returns a one-use join link. With override, the enrolment does not wait for other phones to hold it.
-func (c *Client) Invite(ctx context.Context, name, ward string, override bool) (link string, err error) {
-	if !utf8.ValidString(name + ward) { // JSON would mangle it before the server could refuse it
+// MakeSlip returns a one-use join link.
+func (c *Client) MakeSlip(ctx context.Context, slip server.Slip) (link string, err error) {
+	if !utf8.ValidString(slip.Name + slip.Ward) { // JSON would mangle it before the server could refuse it
 		return "", errors.New("a name or a ward must be UTF-8 text")
 	}
-	return inviteCommand.call(ctx, c, inviteArgs{name, ward, override})
+	return inviteCommand.call(ctx, c, slip)
 }
 
-func (h handlers) invite(ctx context.Context, args inviteArgs) (link string, err error) {
+func (h handlers) invite(ctx context.Context, slip server.Slip) (link string, err error) {
 	_, err = change(ctx, h.backend, func(s *server.Server) error {
-		invitation, err := s.Invite(args.Name, args.Ward, args.Override)
+		invitation, err := s.MakeSlip(slip)
 		link = invitation.Link()
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue/bundle"
@@ -18,8 +19,8 @@ type consent struct {
 	shares map[[32]byte][]unlock.Share // by public key
 }
 
-// gatherConsent takes the shares of every phone given, as a file or as a folder. It reads the folders only if some file is
-// locked. It skips a path that cannot be read, which is reported when its records are wanted.
+// gatherConsent takes the shares of every phone given, as a file or as a folder. It skips a path that cannot be read,
+// which is reported when its records are wanted.
 func gatherConsent(paths []string, kit *unlock.Dealer) consent {
 	c := consent{kit: kit, shares: map[[32]byte][]unlock.Share{}}
 	for _, path := range paths {
@@ -27,10 +28,7 @@ func gatherConsent(paths []string, kit *unlock.Dealer) consent {
 		if locked, ok := bundle.ParseLocked(file); ok {
 			c.add(locked.Key)
 			c.add(locked.Others...)
-		}
-	}
-	for _, path := range paths {
-		if len(c.shares) > 0 && folder.IsPhone(path) {
+		} else if folder.IsPhone(path) {
 			c.addFolder(path)
 		}
 	}
@@ -78,4 +76,17 @@ func (c consent) open(file []byte) (bundle.Bundle, error) {
 		return bundle.Bundle{}, errors.New("it is locked, and one of the phones given has a false share of its key; leave each out in turn")
 	}
 	return bundle.Bundle{}, fmt.Errorf("it is locked, and takes %d of the site's phones to open, where you gave %d; add more, or give --kit FILE", key.Quorum, len(phones))
+}
+
+// holderKeys is the keys that may open the copies on holders' phones. It takes the kit, or three phones, to find the right one.
+func (c consent) holderKeys() (keys []run.Key) {
+	if c.kit != nil {
+		keys = append(keys, c.kit.HolderKey())
+	}
+	for public, shares := range c.shares {
+		if private := unlock.Combine(public, shares); private != nil {
+			keys = append(keys, unlock.HolderKeyOf(private))
+		}
+	}
+	return keys
 }

@@ -48,7 +48,7 @@ func (p *Pool) Merge() (*History, error) {
 	if err := p.fillHoles(l, waiting); err != nil {
 		return nil, err
 	}
-	stamped := l.Known().Union(coded).Union(p.roster.Reached()).Union(p.roster.WrittenOff()).FromStart()
+	stamped := l.Known().Union(coded).Union(p.encrypted).Union(p.roster.Reached()).Union(p.roster.WrittenOff()).FromStart()
 	p.report.Missing = stamped.Minus(l.Held(stamped))
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0

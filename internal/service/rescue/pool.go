@@ -20,16 +20,20 @@ import (
 
 // A Pool gathers what some phones of one site hold. It is all in memory, so it leaves no records on a disk.
 type Pool struct {
-	site     trust.Key
-	roster   *roster.Roster
-	runStore *runstore.Store
-	runs     map[runstore.Mark]run.Run // verified, and not yet in the run store
-	shares   []owned
-	excluded []run.Run
-	outboxes [][]event.Event
-	carried  []stretch.Stretch
-	read     map[event.PhoneID]bool // by line
-	report   Report
+	// HolderKeys are tried on the runs that holders keep.
+	HolderKeys []run.Key
+
+	site      trust.Key
+	roster    *roster.Roster
+	runStore  *runstore.Store
+	runs      map[runstore.Mark]run.Run // verified, and not yet in the run store
+	shares    []owned
+	excluded  []run.Run
+	encrypted event.Spans // the positions of the runs that could not be decrypted
+	outboxes  [][]event.Event
+	carried   []stretch.Stretch
+	read      map[event.PhoneID]bool // by line
+	report    Report
 }
 
 // A Report says what a rescue has, and what it lacks.
@@ -40,6 +44,8 @@ type Report struct {
 	Missing   event.Spans // known to have been stamped, and on none of these phones
 	// Locked names the writes of absent phones that these have carried for over a day, and that only the old site's servers can read.
 	Locked stretch.Ranges
+	// Encrypted counts the runs on holders' phones that could not be decrypted.
+	Encrypted int
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
@@ -67,7 +73,13 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		b.Damage = append(b.Damage, err.Error())
 	}
 	for _, r := range b.Runs {
-		if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
+		for _, key := range p.HolderKeys {
+			r = key.Decrypt(r)
+		}
+		if r.Encrypted() {
+			p.report.Encrypted++
+			p.encrypted = p.encrypted.Union(event.Spans{r.Seal.Span()})
+		} else if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 			b.Damage = append(b.Damage, err.Error())
 		} else {
 			p.runs[runstore.MarkOf(r)] = r
@@ -105,6 +117,13 @@ func (p *Pool) applyRoster() {
 			}
 			p.outboxes[i] = nil
 		}
+		p.outboxes[i] = slices.DeleteFunc(p.outboxes[i], func(e event.Event) bool {
+			forbidden := p.roster.RoleForbids(e.ID)
+			if forbidden {
+				p.report.Aside = append(p.report.Aside, e.ID)
+			}
+			return forbidden
+		})
 	}
 	for _, m := range p.roster.Members() {
 		if !p.read[m.Line] && !m.Revoked && !m.WrittenOff {

@@ -17,7 +17,7 @@ import (
 // Read merges one or more phones, each given as its folder or as its rescue file. The kit's dealer may be nil.
 func Read(paths []string, kit *unlock.Dealer) (*History, error) {
 	consent := gatherConsent(paths, kit)
-	var pool Pool
+	pool := Pool{HolderKeys: consent.holderKeys()}
 	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
 	for _, path := range paths {
 		b, err := readPhone(path, consent)

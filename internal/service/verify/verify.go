@@ -108,7 +108,9 @@ func audit(held *runstore.Store, known *roster.Roster) []error {
 	for i, it := range held.Items() {
 		workers.Go(func() error {
 			r, err := held.Read(it)
-			if err == nil {
+			if err == nil && r.Encrypted() {
+				err = r.Checkable().Verify(roster.EverSealed{Roster: known})
+			} else if err == nil {
 				err = r.Audit(roster.EverSealed{Roster: known}) // a run that is held for review is no fault of the disk
 			}
 			verdicts[i] = err

@@ -88,7 +88,12 @@ const maxRequest = 64 << 10
 
 // Decode reads a small JSON request.
 func Decode(w http.ResponseWriter, r *http.Request, into any) error {
-	body, err := Body(w, r, maxRequest)
+	return DecodeUpTo(w, r, maxRequest, into)
+}
+
+// DecodeUpTo is Decode for a request that may be larger.
+func DecodeUpTo(w http.ResponseWriter, r *http.Request, bytes int64, into any) error {
+	body, err := Body(w, r, bytes)
 	if err != nil {
 		return err
 	}

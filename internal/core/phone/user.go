@@ -1,0 +1,96 @@
+package phone
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// Why a sign-in can fail.
+var (
+	ErrNoSuchCarer = errors.New("this phone knows of no carer of that name")
+	ErrWrongPIN    = errors.New("that is not this carer's PIN")
+)
+
+// A User is the person who is using a phone. The zero value is nobody.
+type User struct {
+	Name     string `json:"name"`
+	SignedIn bool   `json:"signed_in"` // they are a carer on the roster, and gave their PIN
+}
+
+// SignIn makes a carer the phone's user until the next start. It goes by the phone's own roster, so it needs no server.
+func (p *Phone) SignIn(name, pin string) error {
+	carer, listed := p.roster.Carer(name)
+	switch {
+	case !listed:
+		return ErrNoSuchCarer
+	case !carer.HasPIN(pin):
+		return ErrWrongPIN
+	}
+	p.user, p.signedIn = User{Name: carer.Name, SignedIn: true}, carer
+	return nil
+}
+
+// UseWithoutPIN takes somebody's word for who they are. Care must not wait for a forgotten PIN, or for a server to list a
+// new carer. Their records say that they gave no PIN.
+func (p *Phone) UseWithoutPIN(name string) { p.user = User{Name: name} }
+
+// User is who is using the phone. A sign-in ends once the phone hears that the carer was removed, or has a new PIN.
+func (p *Phone) User() User {
+	if p.user.SignedIn {
+		current, _ := p.roster.Carer(p.user.Name)
+		p.user.SignedIn = current == p.signedIn
+	}
+	return p.user
+}
+
+// asAuthored checks that the phone may write, and has the body name the carer who is signed in. That is as the giver of the
+// care, or as its recorder if the body says that somebody else gave it.
+func (p *Phone) asAuthored(w event.Write) (event.Write, error) {
+	if !p.self().Role.Writes() {
+		return w, ErrMayNotWrite
+	}
+	user := p.User()
+	if !user.SignedIn || namesAsWriter(w.Body, user) || gjson.GetBytes(w.Body, "recorder").Exists() {
+		return w, nil
+	}
+	field := "by"
+	if gjson.GetBytes(w.Body, field).Exists() {
+		field = "recorder"
+	}
+	w.Body = withField(w.Body, field, user.Name)
+	return w, w.Check()
+}
+
+// withField adds a field to the start of a JSON object, and leaves its other bytes as they are.
+func withField(object []byte, name, value string) []byte {
+	start, _ := json.Marshal(map[string]string{name: value}) // text can always be encoded
+	if len(gjson.ParseBytes(object).Map()) == 0 {
+		return start
+	}
+	start[len(start)-1] = ','
+	return slices.Concat(start, object[1:])
+}
+
+// namesAsWriter reports whether a body says that a user typed it in.
+func namesAsWriter(body []byte, user User) bool {
+	writer := cmp.Or(gjson.GetBytes(body, "recorder").Str, gjson.GetBytes(body, "by").Str)
+	return roster.CarerKey(writer) == roster.CarerKey(user.Name)
+}
+
+// signInFlags says whether the person whom a body names as its writer gave their PIN. At a site with no carers it says nothing.
+func (p *Phone) signInFlags(body []byte) event.Circumstances {
+	switch user := p.User(); {
+	case !p.roster.HasCarers():
+		return 0
+	case user.SignedIn && namesAsWriter(body, user):
+		return event.SignedIn
+	}
+	return event.WithoutPIN
+}

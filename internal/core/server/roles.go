@@ -1,0 +1,115 @@
+package server
+
+import (
+	"slices"
+
+	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/unlock"
+)
+
+// This file changes who may do what, and holds each phone to its role.
+
+// carersInRecord is how many carers one record of the roster names.
+const carersInRecord = 20
+
+// ChangeRole says what a phone may do from now on.
+func (s *Server) ChangeRole(name string, role roster.Role) error {
+	m, err := s.members.desk.Named(name)
+	if err != nil || m.Role == role {
+		return err
+	}
+	change := roster.Change{Role: &roster.RoleChange{Phone: m.Phone, Role: role}}
+	if m.Role.Writes() {
+		s.Commit()
+		change.Written = s.writtenBy(m.Phone)
+	}
+	s.makeRoom(len(pack.Encode(change)))
+	return s.announce(change)
+}
+
+// ChangeCarers adds carers to the roster, replaces their PINs, or removes them.
+func (s *Server) ChangeCarers(carers []roster.Carer) error {
+	for some := range slices.Chunk(carers, carersInRecord) {
+		s.makeRoom(len(pack.Encode(some)))
+		if err := s.terms.Record(roster.Change{Carers: some}); err != nil {
+			return err
+		}
+	}
+	s.shareActs()
+	return nil
+}
+
+// RemoveCarers ends some carers' PINs. Their records stay as they are.
+func (s *Server) RemoveCarers(names []string) error {
+	removed, err := s.members.desk.Removals(names)
+	if err != nil {
+		return err
+	}
+	return s.ChangeCarers(removed)
+}
+
+// forbidden reports whether a write needs an operator's acceptance because of its phone's role. One that has a stamp
+// was taken while the phone was a carer's. One that an operator has rejected stays out, whatever the role has become.
+func (s *Server) forbidden(id event.ID) bool {
+	return (s.roster.RoleForbids(id) || s.roster.Rejected(id)) && len(s.history.Provable(id)) == 0
+}
+
+// refuseForbidden holds a batch's forbidden writes for review, and marks them so that their phone is told. They may
+// be real care, recorded before the phone heard of its new role.
+func (s *Server) refuseForbidden(b *sequencer.Batch) {
+	for i := range b.Events {
+		if e := &b.Events[i]; b.Faults[i] == nil && e.ID.Phone == b.From.Client.Member.Phone && s.forbidden(e.ID) {
+			s.rebuild.review.Hold(e)
+			b.Faults[i] = wire.ErrHeldForReview
+		}
+	}
+}
+
+// asksToRead reports whether a message is a request for charts, or for facts about them.
+func asksToRead(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.AskChart, *wire.AskCharts, *wire.AskList, *wire.AskStamped:
+		return true
+	}
+	return false
+}
+
+// holderKey encrypts the runs that are sent to holders. It is nil on a server that deals no keys.
+func (s *Server) holderKey() *run.Key {
+	if s.cfg.Dealer == nil {
+		return nil
+	}
+	return new(run.Key(s.cfg.Dealer.HolderKey()))
+}
+
+// decrypted undoes the encryption of a run that has been on a holder. A run that cannot be decrypted fails its seal later.
+func (s *Server) decrypted(r run.Run) run.Run {
+	if r.Encrypted() {
+		for _, dealer := range s.dealers() {
+			r = run.Key(dealer.HolderKey()).Decrypt(r)
+		}
+	}
+	return r
+}
+
+// dealers is the present kit's dealer, and then those of earlier kits.
+func (s *Server) dealers() []*unlock.Dealer {
+	if s.cfg.Dealer == nil {
+		return nil
+	}
+	return append([]*unlock.Dealer{s.cfg.Dealer}, s.cfg.EarlierDealers...)
+}
+
+// decryptAnswer is decrypted for every run that a phone has uploaded.
+func (s *Server) decryptAnswer(answer wire.Message) {
+	if m, ok := answer.(*wire.Runs); ok {
+		for i, r := range m.Runs {
+			m.Runs[i] = s.decrypted(r)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package roster
+
+import (
+	"cmp"
+	"crypto/pbkdf2"
+	"crypto/sha256"
+	"crypto/subtle"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// pinRounds keeps a sign-in well under a second in a slow browser. No number of rounds would protect a few digits from
+// somebody who has a phone's files, and so the roster.
+const pinRounds = 10_000
+
+// A Carer is a person who may sign in on any of the site's phones. Each phone checks the PIN itself, so that needs no server.
+type Carer struct {
+	_       struct{} `cbor:",toarray"`
+	Name    string
+	Salt    [8]byte
+	PINHash [16]byte // PBKDF2 with HMAC-SHA-256
+	Removed bool
+}
+
+// NewCarer hashes a PIN, which takes a few milliseconds.
+func NewCarer(name, pin string, random io.Reader) (Carer, error) {
+	c := Carer{Name: name}
+	_, err := io.ReadFull(random, c.Salt[:])
+	c.PINHash = c.hash(pin)
+	return c, err
+}
+
+func (c Carer) hash(pin string) [16]byte {
+	sum, _ := pbkdf2.Key(sha256.New, pin, c.Salt[:], pinRounds, len(c.PINHash)) // it fails only for an absurd length
+	return [16]byte(sum)
+}
+
+// HasPIN reports whether a PIN is the carer's.
+func (c Carer) HasPIN(pin string) bool {
+	sum := c.hash(pin)
+	return subtle.ConstantTimeCompare(sum[:], c.PINHash[:]) == 1
+}
+
+// CarerKey is the same for names that differ only in capitals and spacing. Those are one carer.
+func CarerKey(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }
+
+// changeCarers adds carers, gives them new PINs, or removes them.
+func (r *Roster) changeCarers(changed []Carer) {
+	if r.carers == nil {
+		r.carers = map[string]Carer{}
+	}
+	for _, c := range changed {
+		if c.Removed {
+			delete(r.carers, CarerKey(c.Name))
+		} else {
+			r.carers[CarerKey(c.Name)] = c
+		}
+	}
+}
+
+// wouldChangeCarer reports whether the roster says something else of a carer.
+func (r *Roster) wouldChangeCarer(c Carer) bool {
+	current, listed := r.Carer(c.Name)
+	if c.Removed {
+		return listed
+	}
+	return current != c
+}
+
+// Carer finds a carer by name.
+func (r *Roster) Carer(name string) (Carer, bool) {
+	c, listed := r.carers[CarerKey(name)]
+	return c, listed
+}
+
+// HasCarers reports whether any carer is listed. Until one is, nobody is asked to sign in.
+func (r *Roster) HasCarers() bool { return len(r.carers) > 0 }
+
+// CarerNames lists the carers in alphabetical order.
+func (r *Roster) CarerNames() []string {
+	names := make([]string, 0, len(r.carers))
+	for _, key := range slices.SortedFunc(maps.Keys(r.carers), cmp.Compare) {
+		names = append(names, r.carers[key].Name)
+	}
+	return names
+}

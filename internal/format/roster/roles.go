@@ -1,0 +1,67 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+)
+
+// A Role says what a phone may do. A phone of any role keeps copies and shares, and helps to rebuild a server.
+type Role uint8
+
+// The roles. A phone that was enrolled with none is a carer's.
+const (
+	RoleCarer  Role = iota // it reads and writes
+	RoleReader             // it only reads
+	RoleHolder             // it does neither, and its copies are encrypted for the site's servers
+)
+
+var roleNames = []string{"carer", "reader", "holder"}
+
+// Reads reports whether a phone of this role may be sent records that it can read.
+func (r Role) Reads() bool { return r == RoleCarer || r == RoleReader }
+
+// Writes reports whether a phone of this role may add to the history.
+func (r Role) Writes() bool { return r == RoleCarer }
+
+// String calls a role from a later release a holder, since it is given no more rights than that.
+func (r Role) String() string { return roleNames[min(r, RoleHolder)] }
+
+// MarshalText gives the role's name.
+func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads a role's name, in any case.
+func (r *Role) UnmarshalText(text []byte) error {
+	i := slices.Index(roleNames, strings.ToLower(string(text)))
+	if i < 0 {
+		return fmt.Errorf("%.40q is not a phone's role; use carer, reader or holder", text)
+	}
+	*r = Role(i)
+	return nil
+}
+
+// A RoleChange gives a phone, and every copy of it, another role.
+type RoleChange struct {
+	_     struct{} `cbor:",toarray"`
+	Phone event.PhoneID
+	Role  Role
+}
+
+func (r *Roster) changeRole(change RoleChange, written stretch.Ranges) {
+	for i := range r.members {
+		if m := &r.members[i]; m.Phone == change.Phone {
+			m.Role = change.Role
+			m.WrittenAsCarer = m.WrittenAsCarer.Union(written)
+		}
+	}
+}
+
+// RoleForbids reports whether a write must stay out of the history until an operator accepts it, because its phone is
+// not a carer's. A write that the phone was known to have made while it was one is allowed.
+func (r *Roster) RoleForbids(id event.ID) bool {
+	i, listed := r.byLine[id.Phone]
+	return listed && !r.members[i].Role.Writes() && !r.members[i].WrittenAsCarer.Has(id) && !r.reviewed[id]
+}

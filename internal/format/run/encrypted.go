@@ -1,0 +1,71 @@
+package run
+
+import (
+	"bytes"
+	"slices"
+
+	"lifeboat/internal/model/trust"
+)
+
+// This file encrypts the runs that are kept by phones which may not read them. Such a run has its usual seal and parts, so
+// the phone stores, reports, prunes and returns it like any other. Its index and its bodies are each replaced by
+//
+//	the list of omitted bodies, if the part has one ‖ encryptedMark ‖ nonce ‖ secret box
+//
+// An encrypted part does not match its seal. So code that forgets to decrypt one refuses it as damaged.
+
+// encryptedMark is long enough that no encoded part begins with it by chance.
+const encryptedMark = "\xffcrypt1\xff"
+
+// A Key encrypts runs. Every server of a site has the same one, and no phone has it.
+type Key trust.SharedKey
+
+// splitPart separates a part's list of omitted bodies, which is never encrypted, from its content.
+func (r *Run) splitPart(place int) (omitted, content []byte) {
+	data := r.Data[place]
+	if place == restPart {
+		if _, bodies, err := r.Seal.splitOmissions(data); err == nil {
+			return data[:len(data)-len(bodies)], bodies
+		}
+	}
+	return nil, data
+}
+
+// Encrypt returns a run that shows nothing but its seal and some hashes. It leaves out any slice.
+func (k Key) Encrypt(r Run) Run {
+	for place := indexPart; place <= restPart; place++ {
+		if omitted, content := r.splitPart(place); len(content) > 0 {
+			r.Data[place] = trust.SharedKey(k).Encrypt(slices.Concat(omitted, []byte(encryptedMark)), content)
+		}
+	}
+	r.Slice = nil
+	return r
+}
+
+// Decrypt undoes Encrypt. It leaves alone any part that is not encrypted, or that the key does not open.
+func (k Key) Decrypt(r Run) Run {
+	for place := indexPart; place <= restPart; place++ {
+		omitted, content := r.splitPart(place)
+		if box, encrypted := bytes.CutPrefix(content, []byte(encryptedMark)); encrypted {
+			if plain, ok := trust.SharedKey(k).Decrypt(box); ok {
+				r.Data[place] = slices.Concat(omitted, plain)
+			}
+		}
+	}
+	return r
+}
+
+func (r *Run) encryptedParts() (parts Parts) {
+	for place := indexPart; place <= restPart; place++ {
+		if _, content := r.splitPart(place); bytes.HasPrefix(content, []byte(encryptedMark)) {
+			parts |= 1 << place
+		}
+	}
+	return parts
+}
+
+// Encrypted reports whether any part is.
+func (r *Run) Encrypted() bool { return r.encryptedParts() != 0 }
+
+// Checkable is the run without its encrypted parts: as much as a phone can hold to the seal.
+func (r *Run) Checkable() *Run { return new(r.Only(^r.encryptedParts())) }

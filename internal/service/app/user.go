@@ -1,0 +1,67 @@
+package app
+
+import (
+	"errors"
+	"slices"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/clock"
+)
+
+// holderCalls are the screens' requests that show nobody else's records.
+var holderCalls = []string{"status", "servers", "lookAt", "checkpoints", "rescue", "handoverFile", "inbox", "dismiss"}
+
+var errMayNotRead = errors.New("this phone only holds encrypted copies, and cannot show records")
+
+// People says what this phone may do, and who is using it.
+type People struct {
+	Role      roster.Role `json:"role"`
+	HasCarers bool        `json:"has_carers"` // the site lists its carers, so staff are asked to sign in
+	User      phone.User  `json:"user"`
+}
+
+func (a *App) people(engine phone.Status) (people People) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		people = People{Role: engine.Self.Role, HasCarers: p.Roster().HasCarers(), User: p.User()}
+	})
+	return people
+}
+
+// checkRole refuses a request that would show records on a phone that may not read.
+func (a *App) checkRole(method string) error {
+	if slices.Contains(holderCalls, method) || a.host.Status().Self.Role.Reads() {
+		return nil
+	}
+	return errMayNotRead
+}
+
+func (a *App) carers() (names []string) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { names = p.Roster().CarerNames() })
+	return names
+}
+
+type credentials struct{ Name, PIN string }
+
+// signIn reports whether the PIN was that carer's.
+func (a *App) signIn(in credentials) (right bool) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { right = p.SignIn(in.Name, in.PIN) == nil })
+	a.version++
+	return right
+}
+
+func (a *App) useWithoutPIN(name string) struct{} {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { p.UseWithoutPIN(name) })
+	a.version++
+	return struct{}{}
+}
+
+// readableItems leaves out the runs that have been found to be encrypted, so that no chart counts them as read.
+func (a *App) readableItems(p *phone.Phone) []runstore.Item {
+	items := p.RunStore().Items()
+	if len(a.encrypted) == 0 {
+		return items
+	}
+	return slices.DeleteFunc(slices.Clone(items), func(it runstore.Item) bool { return a.encrypted[it] })
+}
