@@ -24,6 +24,9 @@ func newExportCommand() *cobra.Command {
 				}
 				return err
 			}
+			if options.Reason != "" { // only a running server can log it
+				return change(cmd, dir, export)
+			}
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				if role, err := c.Role(ctx); err == nil && role.Spare && options.Partial {
 					tell(cmd, "This server is a spare. This is what its disk holds; %s may have more.", role.Following)
@@ -37,5 +40,6 @@ func newExportCommand() *cobra.Command {
 	stoppedKitFlag(cmd)
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "export what there is, even while rebuilding or with gaps")
 	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, patients (one row each), archive (to check against a checkpoint), fhir for FHIR R4 NDJSON, or fhir-zip for a file of each type")
+	cmd.Flags().StringVar(&options.Reason, "reason", "", "open the restricted notes too, and log this `TEXT` as the reason; without it they stay encrypted")
 	return cmd
 }

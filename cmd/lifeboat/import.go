@@ -83,6 +83,10 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 		return confirm(cmd, nil, "Nothing was written. The file has %d events, and every line can be read.", survey.Events)
 	}
 	return change(cmd, o.dir, func(ctx context.Context, c *control.Client) error {
+		if survey.Unopened > 0 {
+			tell(cmd, "%d restricted notes come without their keys, so a new site cannot open them. To mend that, import a file from "+
+				"`lifeboat export --reason` or `lifeboat notes unlock` as well.", survey.Unopened)
+		}
 		survey.SamePatients = o.samePatients
 		survey.AsNew = o.asNew
 		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)

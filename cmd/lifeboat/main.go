@@ -55,6 +55,8 @@ func newRootCommand() *cobra.Command {
 		newHealthCommand(),
 		newMissingCommand(),
 		newExportCommand(),
+		newAccessCommand(),
+		newNotesCommand(),
 		newImportCommand(),
 		newReportCommand(),
 		newCheckpointCommand(),

@@ -21,7 +21,7 @@ func (d *Desk) pendingClose(witnesses admission.Witnesses) []string {
 		closing := act.Change.Close != nil
 		needless := act.Change.Erased || closing && d.clients.ExpectedLines() == 0
 		if !needless && len(witnesses.Safe(roster.Vector{act.Record.Span()})) == 0 {
-			pending = append(pending, d.describe(act.Change))
+			pending = append(pending, d.Describe(act.Change))
 		}
 		if closing && (anyLeft || i == first) {
 			break

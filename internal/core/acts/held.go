@@ -50,7 +50,7 @@ func (d *Desk) describeVoid(c roster.Change) string {
 			return ' '
 		}
 		return r
-	}, d.describe(c))
+	}, d.Describe(c))
 	return fmt.Sprintf("%.*s", longestNamed, plain)
 }
 

@@ -26,7 +26,7 @@ func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans) []stri
 			continue
 		}
 		// A standby has a record for its introduction and one for each try, which are one act to the operator.
-		if text := d.describe(act.Change); act.Change.Standby == nil || !slices.Contains(pending, text) {
+		if text := d.Describe(act.Change); act.Change.Standby == nil || !slices.Contains(pending, text) {
 			pending = append(pending, text)
 		}
 	}
@@ -40,7 +40,8 @@ func (d *Desk) acceptedAreSafe(review *roster.Review, unsafe event.Spans) bool {
 	})
 }
 
-func (d *Desk) describe(c roster.Change) string {
+// Describe puts an operator's act in words.
+func (d *Desk) Describe(c roster.Change) string {
 	label := func(line event.PhoneID) string {
 		m, _ := d.history.Roster.Member(line)
 		return m.Label

@@ -35,6 +35,7 @@
 //	forms.go       the tokens by which a write that is entered twice counts once
 //	seen.go        what a write says that its author had seen; recall.go and unheld.go help it
 //	role.go        what the phone may do; user.go is who is using it
+//	accesslog.go   what its users have read; notes.go opens restricted notes for them
 //	sync.go        reports, and the runs that a server sends to be kept
 //	shares.go      the erasure-coded shares that it holds
 //	serve.go       answers to a rebuilding server; transfer.go sends them in pieces

@@ -62,6 +62,7 @@ type link struct {
 	kitTold      kitStance
 	syncing      bool
 	asking       asking
+	access       accessLink
 	echo         echo
 	pocket       pocketLink
 }
@@ -235,6 +236,9 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	p.passOnRoster()
 	p.reportCarried() // ahead of the report, on which the phone may be taken as heard
 	p.report(now)
+	if len(p.accessLog.shelf.Held()) > 0 {
+		p.reportAccessLog(false)
+	}
 	return nil
 }
 
@@ -261,6 +265,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		return p.onAskCarried(now, m)
 	case *wire.DropCarried:
 		return p.onDropCarried(m)
+	case *wire.AskAccesses, *wire.AccessesSafe, *wire.AskLog, *wire.LogSegments:
+		p.onAccessLog(m)
 	case *wire.Unlock:
 		p.link.carriedKeys = m.Keys
 	case *wire.Hubs:

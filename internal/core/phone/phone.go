@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/core/carry"
 	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
@@ -99,6 +100,7 @@ type Phone struct {
 	charts      *charts
 	remnants    remnants
 	recall      recall
+	accessLog   accessLog
 	role        role
 	user        User
 	signedIn    roster.Carer // as the roster had the user when they gave their PIN
@@ -177,6 +179,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.loadAnchored()
 	p.carried = carry.Open(st)
+	p.accessLog = openAccessLog(st)
 	p.charts = openCharts(st)
 	p.remnants = openRemnants(st)
 	for _, err := range p.outbox.unread {
@@ -207,7 +210,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 // neededAtBoot picks the records without which a phone must not start. Runs, shares, carried writes and the directory
 // are read when they are wanted, and a server sends a checkpoint again. For the outbox, see Config.LeaveUnreadableWrites.
 func neededAtBoot(key string) bool {
-	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !carry.IsKey(key) &&
+	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !carry.IsKey(key) && !access.IsKey(key) &&
 		!strings.HasPrefix(key, outboxPrefix) && !strings.HasPrefix(key, receiptPrefix)
 }
 
@@ -261,6 +264,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.askForNews(now)
 		p.reportKit()
 		p.submit(now)
+		p.sendAccesses()
 		if len(p.out.Send) > 0 {
 			p.acknowledge()
 			p.returnEcho(now)

@@ -40,7 +40,7 @@ func (p *Phone) retire(released event.Spans) {
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return
 	}
-	if p.cannotReadALastCopy() {
+	if p.cannotReadALastCopy() || len(p.unsentAccesses()) > 0 {
 		return
 	}
 	p.id.retired = true
@@ -49,6 +49,7 @@ func (p *Phone) retire(released event.Spans) {
 	p.outbox.dropDismissed()
 	p.erase(released)
 	p.checkpoints.Clear()
+	p.eraseAccessLog()
 	p.send(&wire.Erased{})
 }
 

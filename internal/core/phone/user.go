@@ -8,7 +8,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/format/access"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
@@ -25,21 +28,28 @@ type User struct {
 }
 
 // SignIn makes a carer the phone's user until the next start. It goes by the phone's own roster, so it needs no server.
-func (p *Phone) SignIn(name, pin string) error {
+func (p *Phone) SignIn(now clock.Now, name, pin string) error {
 	carer, listed := p.roster.Carer(name)
 	switch {
 	case !listed:
 		return ErrNoSuchCarer
 	case !carer.HasPIN(pin):
+		p.storeAccess(p.accessEntry(now, User{Name: carer.Name}, access.FailedToSignIn, event.Entity{}, ""))
 		return ErrWrongPIN
 	}
 	p.user, p.signedIn = User{Name: carer.Name, SignedIn: true}, carer
+	p.LogReading(now, access.SignedIn, event.Entity{}, "")
 	return nil
 }
 
 // UseWithoutPIN takes somebody's word for who they are. Care must not wait for a forgotten PIN, or for a server to list a
 // new carer. Their records say that they gave no PIN.
-func (p *Phone) UseWithoutPIN(name string) { p.user = User{Name: name} }
+func (p *Phone) UseWithoutPIN(now clock.Now, name string) {
+	p.user = User{Name: name}
+	if name != "" && p.roster.HasCarers() {
+		p.LogReading(now, access.GaveNoPIN, event.Entity{}, "")
+	}
+}
 
 // User is who is using the phone. A sign-in ends once the phone hears that the carer was removed, or has a new PIN.
 func (p *Phone) User() User {
@@ -50,12 +60,20 @@ func (p *Phone) User() User {
 	return p.user
 }
 
-// asAuthored checks that the phone may write, and has the body name the carer who is signed in. That is as the giver of the
-// care, or as its recorder if the body says that somebody else gave it.
+// asAuthored checks that the phone may write. It has the write name its carer, and encrypts it if it is a restricted note.
 func (p *Phone) asAuthored(w event.Write) (event.Write, error) {
 	if !p.self().Role.Writes() {
 		return w, ErrMayNotWrite
 	}
+	w, err := p.withCarer(w)
+	if err != nil || !restricted.Is(w.Kind) {
+		return w, err
+	}
+	return restricted.Encrypt(w, p.roster.NoteKeys(), p.outbox.next.String())
+}
+
+// withCarer names the carer who is signed in as the giver of the care, or as its recorder if the body names another giver.
+func (p *Phone) withCarer(w event.Write) (event.Write, error) {
 	user := p.User()
 	if !user.SignedIn || namesAsWriter(w.Body, user) || gjson.GetBytes(w.Body, "recorder").Exists() {
 		return w, nil

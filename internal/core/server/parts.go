@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/acts"
 	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/auditing"
 	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/compaction"
@@ -58,6 +59,7 @@ type memory struct {
 	directory directoryParts
 	upkeep    upkeepParts
 	reads     readParts
+	accessLog *auditing.Log
 
 	wasWorking bool // what working said at the last Drain; to ask again for each ping would visit every waiting outbox
 	mustReload bool
@@ -154,6 +156,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	s.loadUpkeep()
 	s.directory = s.newDirectoryParts()
 	s.loadRebuild()
+	s.loadAccessLog()
 	s.reads.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret, s.fileCache, s.cfg.Release)
 }
 
@@ -232,6 +235,7 @@ func (s *Server) loadRebuild() {
 // reload drops every connection and starts again from the store, for the rare news that undoes what was believed.
 func (s *Server) reload() {
 	s.Commit()
+	s.storeAccessLog()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		s.out.Durable = append(s.out.Durable, Send{Conn: conn, Close: true})
 	}

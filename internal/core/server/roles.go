@@ -40,6 +40,7 @@ func (s *Server) ChangeCarers(carers []roster.Carer) error {
 			return err
 		}
 	}
+	s.publishNoteKey()
 	s.shareActs()
 	return nil
 }

@@ -160,10 +160,10 @@ func TestARecordNamesItsCarerAndSaysWhetherTheyGaveTheirPIN(t *testing.T) {
 	s.run(time.Second)
 	s.putAway(p)
 	expect(`{"by":"Amal"}`, `{"by":"Amal"}`, event.WithoutPIN)
-	if !errors.Is(p.SignIn("Amal", "5678"), phone.ErrWrongPIN) || !errors.Is(p.SignIn("Chen", "1234"), phone.ErrNoSuchCarer) {
+	if !errors.Is(p.SignIn(s.now, "Amal", "5678"), phone.ErrWrongPIN) || !errors.Is(p.SignIn(s.now, "Chen", "1234"), phone.ErrNoSuchCarer) {
 		t.Error("a wrong name or PIN was not refused")
 	}
-	check(t, p.SignIn(" amal", "1234"))
+	check(t, p.SignIn(s.now, " amal", "1234"))
 	expect(`{ }`, `{"by":"Amal"}`, event.SignedIn)
 	expect(`{"text": "x"}`, `{"by":"Amal","text": "x"}`, event.SignedIn)
 	expect(`{"by":"Bea"}`, `{"recorder":"Amal","by":"Bea"}`, event.SignedIn)

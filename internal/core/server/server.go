@@ -99,6 +99,7 @@ type Server struct {
 	began     time.Duration // when the server was opened
 	jobsOut   int           // how many jobs the host has not finished
 	epoch     int           // counts reloads; a job from an earlier one is dropped
+	caller    string        // whose request is being run; see OnBehalfOf
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
 	watcher     func(Standing, func() int) // see WatchStanding
@@ -170,6 +171,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.sendLists()
 		s.upkeep.syncer.Serve(s.routineMustWait)
 		s.publish()
+		s.tendAccessLog()
 	}
 	s.tendCheckpoints()
 	s.decodeSymbols()

@@ -145,6 +145,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.onAskStamped(c, m)
 	case *wire.AskList:
 		s.reads.lister.Ask(c, m)
+	case *wire.LogHeld, *wire.LogSegments, *wire.Accesses:
+		return s.accessLog.Receive(s.now.Mono, s.terms.Open(), c, m)
 	case *wire.Roster: // the phone has had these from its peers
 		return s.mergeRoster(m.Pieces)
 	default:

@@ -37,6 +37,9 @@ func (s *Server) MakeSlip(slip Slip) (wire.Invitation, error) {
 	}
 	now := roster.Moment{Term: s.terms.Open(), Time: s.clock.Agreed()}
 	token, err := s.members.slips.Make(slip, now)
+	if err == nil {
+		s.logSlip(slip)
+	}
 	return wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site, Token: token}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -119,6 +120,12 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
+	}
+	if restricted.Is(w.Kind) && s.terms.Open() != 0 {
+		var err error
+		if w, err = restricted.Encrypt(w, s.roster.NoteKeys(), key); err != nil {
+			return event.ID{}, err
+		}
 	}
 	e := sequencer.KeyedEvent(key, w)
 	if token != (event.Hash{}) {

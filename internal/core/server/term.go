@@ -30,6 +30,7 @@ func (s *Server) openTerm() {
 		_ = s.addAddress(url) // the term is open, so it cannot fail
 	}
 	s.publishHandoverKey()
+	s.publishNoteKey()
 	s.restateClones()
 	for _, c := range sessions {
 		s.welcome(c)

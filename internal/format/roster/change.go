@@ -71,6 +71,8 @@ type Change struct {
 	Role *RoleChange `cbor:"240,keyasint,omitempty"`
 	// Carers are added, given new PINs, or removed.
 	Carers []Carer `cbor:"241,keyasint,omitempty"`
+	// NoteKeys open restricted notes.
+	NoteKeys []NoteKey `cbor:"242,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`

@@ -25,6 +25,7 @@ type state struct {
 	servers      []Sighting
 	settings     map[string]string
 	carers       map[string]Carer // by CarerKey
+	noteKeys     []NoteKey
 	writtenOff   event.Spans
 	givenUp      event.Spans
 	closed       bool
@@ -150,6 +151,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.changeRole(*c.Role, c.Written)
 	case len(c.Carers) > 0:
 		r.changeCarers(c.Carers)
+	case len(c.NoteKeys) > 0:
+		r.noteKeys = append(r.noteKeys, c.NoteKeys...)
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff, c.Unsent)
 	case len(c.Reached) > 0:

@@ -52,6 +52,8 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut, Stamped: c.Stamped, Bounded: c.Bounded})
 	case len(c.Doubted) > 0:
 		r.decisions.apply(at, Change{Doubted: c.Doubted})
+	case len(c.NoteKeys) > 0: // notes may need them. They go first, since the last key of the site's is the one that encrypts.
+		r.noteKeys = slices.Concat(c.NoteKeys, r.noteKeys)
 	case c.SignIn != nil:
 		r.decisions.apply(at, Change{SignIn: c.SignIn})
 	case c.Enrol != nil:

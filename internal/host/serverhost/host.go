@@ -215,7 +215,7 @@ func (h *Host) Do(ctx context.Context, f func(*server.Server)) error {
 	if err != nil {
 		return err
 	}
-	return c.do(ctx, f)
+	return c.do(ctx, forCaller(ctx, f))
 }
 
 // Peek is Do without the wait for the disk. What f sees may be lost in a power cut, so it is only for gauges.
@@ -224,7 +224,7 @@ func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
 	if err != nil {
 		return err
 	}
-	return c.peek(f)
+	return c.peek(forCaller(ctx, f))
 }
 
 // Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.

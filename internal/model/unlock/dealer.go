@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
 )
 
 // quorums is how many phones it may take to open a rescue file. Each has a key of its own.
@@ -97,3 +98,9 @@ func (d *Dealer) HolderKey() [32]byte { return HolderKeyOf(d.rescue[len(d.rescue
 func HolderKeyOf(rescue *ecdh.PrivateKey) [32]byte {
 	return [32]byte(derive(rescue.Bytes(), "holder key", 32))
 }
+
+// LogKey encrypts the access log.
+func (d *Dealer) LogKey() trust.SharedKey { return trust.SharedKey(d.HolderKey()).Derive('L', nil) }
+
+// NoteKey is the key of restricted notes that a server puts on the roster.
+func (d *Dealer) NoteKey() trust.SharedKey { return trust.SharedKey(d.HolderKey()).Derive('R', nil) }

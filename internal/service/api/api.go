@@ -15,6 +15,7 @@ import (
 
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/api/reply"
@@ -109,15 +110,15 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /charts/{type}/{key...}", token.Read, a.lanes.charts.Guard(a.chart))
 	route("GET /charts/{type}", token.Read, a.lanes.charts.Guard(a.chart)) // or net/http would redirect it, without the prefix
 	route("GET /charts", token.Read, a.lanes.charts.Guard(a.chart))
-	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.board)))))
-	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.blood)))))
+	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.logged(access.ReadList, a.board))))))
+	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.logged(access.ReadList, a.blood))))))
 	route("GET /status", token.Read, a.status)
-	route("GET /gaps", token.Read, a.lanes.gaps.Guard(a.gaps))
-	route("GET /missing", token.Read, a.lanes.gaps.Guard(a.missing))
+	route("GET /gaps", token.Read, a.lanes.gaps.Guard(a.logged(access.ReadList, a.gaps)))
+	route("GET /missing", token.Read, a.lanes.gaps.Guard(a.logged(access.ReadList, a.missing)))
 	route("GET /exposure", token.Read, a.exposure)
 	route("GET /health", token.Monitor, a.health)
 	route("GET /export", token.Read, a.lanes.exports.Guard(a.export))
-	route("POST /changes", token.Read, a.lanes.changes.Guard(a.changes))
+	route("POST /changes", token.Read, a.lanes.changes.Guard(a.logged(access.Exported, a.changes)))
 	route("POST /writes", token.Write, a.lanes.admitWrites(a.write))
 	route("GET /addresses", token.Operator, a.addresses)
 	route("POST /invitations", token.Operator, a.invite)
@@ -125,8 +126,8 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /cancellations", token.Operator, a.cancelSlip)
 	route("POST /roster-confirmations", token.Operator, a.confirmRoster)
 	route("POST /enrolment-lists", token.Operator, readList)
-	route("POST /patient-lists", token.Write, a.lanes.across.Guard(a.importPatients))
-	route("GET /report", token.Read, a.lanes.across.Guard(a.report))
+	route("POST /patient-lists", token.Write, a.lanes.across.Guard(a.logged(access.ReadList, a.importPatients)))
+	route("GET /report", token.Read, a.lanes.across.Guard(a.logged(access.ReadList, a.report)))
 	route("GET /report-items", token.Read, a.reportItems)
 	route("POST /report-items", token.Operator, a.setReportItems)
 	route("GET /languages/{tag}", token.Read, a.showLanguage)
@@ -139,8 +140,8 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /scores", token.Operator, a.setSiteTable(scores))
 	route("GET /beds", token.Read, a.showSiteTable(beds))
 	route("POST /beds", token.Operator, a.setSiteTable(beds))
-	route("GET /records", token.Read, a.lanes.across.Guard(a.records))
-	route("GET /patients", token.Read, a.lanes.across.Guard(a.findPatients))
+	route("GET /records", token.Read, a.lanes.across.Guard(a.logged(access.Exported, a.records)))
+	route("GET /patients", token.Read, a.lanes.across.Guard(a.logged(access.ReadList, a.findPatients)))
 	route("POST /zone", token.Operator, a.setZone)
 	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /roles", token.Operator, a.changeRole)
@@ -148,6 +149,8 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /carers", token.Operator, a.addCarers)
 	route("POST /carer-lists", token.Operator, readCarerList)
 	route("POST /carer-removals", token.Operator, a.removeCarers)
+	route("GET /access", token.Operator, a.lanes.across.Guard(a.logged(access.ReadList, a.accessLog)))
+	route("POST /note-openings", token.Read, a.lanes.charts.Guard(a.openNote))
 	route("POST /revocations", token.Operator, a.revoke)
 	route("GET /closing", token.Operator, a.closing)
 	route("POST /closing", token.Operator, a.closeMission)
@@ -155,7 +158,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /server-revocations", token.Operator, a.revokeServer)
 	route("POST /retirements", token.Operator, a.retire)
 	route("POST /write-offs", token.Operator, a.writeOff)
-	route("GET /reviews", token.Operator, a.lanes.gaps.Guard(a.forReview))
+	route("GET /reviews", token.Operator, a.lanes.gaps.Guard(a.logged(access.ReadList, a.forReview)))
 	route("POST /acceptances", token.Operator, a.accept)
 	route("POST /rejections", token.Operator, a.reject)
 	route("POST /dismissals", token.Operator, a.dismiss)

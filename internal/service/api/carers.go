@@ -40,7 +40,7 @@ func (a *api) addCarers(w http.ResponseWriter, r *http.Request) error {
 	if err := reply.DecodeUpTo(w, r, longestCarerRequest, &in); err != nil {
 		return err
 	}
-	added, err := control.AddCarers(in, func(f func(*server.Server) error) error { return a.change(r, f) })
+	added, err := control.AddCarers(in, a.onServer(r))
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/api/reply"
@@ -73,7 +74,11 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 		return c.Standing, c.Early != nil, err
 	})
 	if err == nil {
-		err = a.settle(r.Context())
+		err = a.do(r.Context(), func(s *server.Server) { // this also waits until all that was read is durable
+			if c.Records > 0 {
+				s.LogReading(access.OpenedChart, entity, "")
+			}
+		})
 	}
 	switch {
 	case err != nil:

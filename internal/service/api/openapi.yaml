@@ -176,6 +176,7 @@ paths:
       summary: The whole history
       x-role: read
       parameters:
+        - { name: reason, in: query, description: "Opens the restricted notes of a jsonl export, for an operator, and is logged.", schema: { type: string } }
         - { name: format, in: query, description: "jsonl, csv or fhir, among others.", schema: { type: string } }
         - $ref: "#/components/parameters/partial"
       responses:
@@ -770,6 +771,60 @@ paths:
       responses:
         "204": { $ref: "#/components/responses/Done" }
         "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /access:
+    get:
+      operationId: getAccessLog
+      summary: The access log, or who has seen one chart
+      x-role: operator
+      parameters:
+        - { name: key, in: query, description: "Keeps one chart's entries, and the exports.", schema: { type: string } }
+        - { name: type, in: query, description: That chart's type, schema: { type: string, default: patient } }
+        - { name: who, in: query, description: "A carer, a token or a phone", schema: { type: string } }
+        - { name: since, in: query, schema: { type: string, format: date-time } }
+        - { name: until, in: query, schema: { type: string, format: date-time } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 } }
+      responses:
+        "200":
+          description: The entries, the newest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, more, missing, unsafe, away]
+                properties:
+                  more: { type: boolean, description: Older entries match too }
+                  missing: { type: integer, description: Entries of the log that have not come back from the phones }
+                  unsafe: { type: integer, description: Entries that fewer than three phones hold }
+                  away: { type: array, items: { type: string }, description: "Phones that are not connected, and may have more" }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [time, who, verified, action]
+                      properties:
+                        time: { type: string, format: date-time }
+                        who: { type: string }
+                        verified: { type: boolean, description: By a PIN or a token }
+                        phone: { type: string }
+                        action: { type: string }
+                        chart: { type: object, properties: { type: { type: string }, key: { type: string } } }
+                        detail: { type: string }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /note-openings:
+    post:
+      operationId: openNote
+      summary: Open a restricted note, and log the reason
+      x-role: read
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [id, reason], properties: { id: { type: string }, reason: { type: string } } } } }
+      responses:
+        "200":
+          description: Its body, as it was written
+          content: { application/json: { schema: { type: object, required: [body], properties: { body: { type: object, additionalProperties: true } } } } }
         default: { $ref: "#/components/responses/Refusal" }
 
   /revocations:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
@@ -37,6 +38,7 @@ func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 		if err != nil {
 			return err
 		}
+		r = r.WithContext(serverhost.WithCaller(r.Context(), who.Name))
 		err = next(w, r)
 		if role == token.Operator && r.Method != http.MethodGet {
 			a.log.Info("operator's request", "path", r.URL.Path, "token", who.Name, "error", err)
@@ -88,6 +90,7 @@ func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	a.log.Info("an operator signed in", "token", who.Name, "from", r.RemoteAddr)
+	a.logSignIn(who)
 	token.Remember(w, in.Token)
 	w.WriteHeader(http.StatusNoContent)
 	return nil

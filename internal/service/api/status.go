@@ -74,6 +74,9 @@ func (a *api) export(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
+	if format, err = a.logExport(w, r, format); err != nil {
+		return err
+	}
 	name := "lifeboat-" + string(snap.Standing().State)
 	if markOf(snap.Standing()).Partial {
 		name += "-partial"

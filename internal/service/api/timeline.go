@@ -78,6 +78,9 @@ func appendLine(b []byte, r *record.Record, author string) []byte {
 	b = strconv.AppendInt(append(b, `,"time":`...), r.Time, 10)
 	b = jsontext.AppendString(append(b, `,"author":`...), author)
 	b = jsontext.AppendString(append(b, `,"text":`...), english.Of(clinic.Describe(r)))
+	if r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN) {
+		b = append(b, `,"without_pin":true`...)
+	}
 	if r.Struck {
 		b = append(b, `,"struck":true`...)
 	}

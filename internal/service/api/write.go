@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/core/terms"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/storage/token"
@@ -92,6 +93,9 @@ func (a *api) submit(ctx context.Context, by token.Hash, key string, write event
 	})
 	if errors.Is(refusal, terms.ErrForeignPosition) {
 		return id, reply.Errorf(http.StatusBadRequest, "%s is not a position of this site: %v", afterHeader, refusal)
+	}
+	if errors.Is(refusal, restricted.ErrRefused) {
+		return id, reply.With(http.StatusBadRequest, refusal)
 	}
 	if errors.Is(refusal, server.ErrKeyReused) {
 		return id, reply.With(http.StatusUnprocessableEntity, refusal)

@@ -17,6 +17,8 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.Work)
 	case "write":
 		return call(argument, a.Write)
+	case "openNote":
+		return call(argument, a.openNote)
 	case "checkStatement":
 		return call(argument, a.checkStatement)
 	case "slipAddress":
@@ -36,6 +38,7 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 	if err := a.checkRole(method); err != nil {
 		return nil, err
 	}
+	a.logReading(method, argument)
 	return a.query(method, argument)
 }
 

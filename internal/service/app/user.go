@@ -46,13 +46,13 @@ type credentials struct{ Name, PIN string }
 
 // signIn reports whether the PIN was that carer's.
 func (a *App) signIn(in credentials) (right bool) {
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { right = p.SignIn(in.Name, in.PIN) == nil })
+	a.host.Do(func(p *phone.Phone, now clock.Now) { right = p.SignIn(now, in.Name, in.PIN) == nil })
 	a.version++
 	return right
 }
 
 func (a *App) useWithoutPIN(name string) struct{} {
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { p.UseWithoutPIN(name) })
+	a.host.Do(func(p *phone.Phone, now clock.Now) { p.UseWithoutPIN(now, name) })
 	a.version++
 	return struct{}{}
 }

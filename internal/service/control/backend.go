@@ -49,6 +49,8 @@ func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
 	wardCommand.handle(mux, h.changeWard)
 	phoneRoleCommand.handle(mux, h.changeRole)
 	carersCommand.handle(mux, h.carers)
+	accessCommand.handle(mux, h.access)
+	openNoteCommand.handle(mux, h.openNote)
 	addCarersCommand.handle(mux, h.addCarers)
 	removeCarersCommand.handle(mux, h.removeCarers)
 	inviteCommand.handle(mux, h.invite)

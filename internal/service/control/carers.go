@@ -47,15 +47,12 @@ func (c *Client) AddCarers(ctx context.Context, request CarerRequest) (AddedCare
 }
 
 func (h handlers) addCarers(ctx context.Context, request CarerRequest) (AddedCarers, error) {
-	return AddCarers(request, func(f func(*server.Server) error) error {
-		_, err := change(ctx, h.backend, f)
-		return err
-	})
+	return AddCarers(request, h.onServer(ctx))
 }
 
 // AddCarers is Client.AddCarers for a server in this process, which it reaches through onServer. PINs are hashed off the
 // server's thread.
-func AddCarers(request CarerRequest, onServer func(func(*server.Server) error) error) (added AddedCarers, err error) {
+func AddCarers(request CarerRequest, onServer OnServer) (added AddedCarers, err error) {
 	err = onServer(func(s *server.Server) (err error) {
 		if s.Term() == 0 {
 			return server.ErrNotStamping // its roster may be incomplete

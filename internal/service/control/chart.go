@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/bound"
 )
@@ -59,6 +60,7 @@ func (h handlers) readChart(r *http.Request, claim *bound.Claim) (chart server.C
 		var read func() (server.Chart, error)
 		var weigh func() int64
 		err := h.backend.Do(r.Context(), func(s *server.Server) {
+			s.LogReading(access.OpenedChart, entity, "")
 			read = s.Chart(entity)
 			weigh = s.ChartWeigher(entity)
 		})

@@ -21,6 +21,7 @@ const (
 
 // ExportOptions say what to export.
 type ExportOptions struct {
+	Reason string // if it is set, restricted notes are opened
 	// Partial allows an export while the site is rebuilding or has gaps.
 	Partial bool
 	Format  string // as for export.ParseFormat
@@ -105,7 +106,8 @@ func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapsho
 		return format, nil, err
 	}
 	if st := snapshot.Standing(); !options.Partial && st.Unsettled() {
-		err = fmt.Errorf("the history is not complete (%s); add --partial to export what there is", Describe(st))
+		return format, nil, fmt.Errorf("the history is not complete (%s); add --partial to export what there is", Describe(st))
 	}
+	format, err = LogExport(format, options.Reason, h.onServer(r.Context()))
 	return format, snapshot, err
 }

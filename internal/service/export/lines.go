@@ -7,16 +7,21 @@ import (
 	"slices"
 	"strconv"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export/jsontext"
 )
 
 // writeLines builds each line by hand, because encoding/json would strip the white space from a body.
 func writeLines(w io.Writer, src Source, standing Standing) error {
+	return writeOpenedLines(w, src, standing, nil)
+}
+
+func writeOpenedLines(w io.Writer, src Source, standing Standing, keys []roster.NoteKey) error {
 	authorOf := Authors(src)
 	var first *event.Entry
 	encode := func(b []byte, e *event.Entry) []byte {
-		if b = AppendLine(b, e, authorOf(e.ID)); e == first {
+		if b = AddOpened(AppendLine(b, e, authorOf(e.ID)), &e.Event, keys); e == first {
 			return standing.Gaps.AddTo(b)
 		}
 		return b
@@ -119,6 +124,9 @@ func appendFields(b []byte, e *event.Event) []byte {
 	}
 	b = appendList(b, "replaces", e.Fields.Replaces(), jsontext.AppendID)
 	b = appendList(b, "shown", e.Fields.Shown(), jsontext.AppendID)
+	if e.Fields.WrittenWhile(event.SignedIn | event.WithoutPIN) {
+		b = strconv.AppendBool(append(b, `,"signed_in":`...), e.Fields.WrittenWhile(event.SignedIn))
+	}
 	if others := e.AsWritten().Fields.WithEdges(nil, nil); others != "" {
 		b = append(hex.AppendEncode(append(b, `,"fields":"`...), []byte(others)), '"')
 	}

@@ -175,6 +175,11 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 
 // placeLine has one line stamped, or held for review. It is told the former positions of which entries here have notes.
 func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) error {
+	if key, opens := line.key(); opens {
+		if err := s.ImportNoteKey(&line.Event, key); err != nil {
+			return err
+		}
+	}
 	isNew := !s.Has(line.ID)
 	if isNew {
 		im.settleSeen(&line)

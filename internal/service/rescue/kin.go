@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -23,6 +24,7 @@ const mostNamed = 50
 type Survey struct {
 	Events    int
 	ForReview int // of those
+	Unopened  int // restricted notes that come without their keys
 	Authors   []event.PhoneID
 	Wards     []roster.Assignment // of each, or empty
 	// Wristbands are by clinic.KeyOf. They go under the name that 0.5.0 has for another form, so that a server or a
@@ -63,6 +65,9 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			return Survey{}, err
 		}
 		survey.Events++
+		if _, opens := line.key(); !opens && restricted.Is(line.Kind) {
+			survey.Unopened++
+		}
 		survey.HasLinks = survey.HasLinks || line.linked
 		survey.noteExtent(&line, reached)
 		if line.ForReview {

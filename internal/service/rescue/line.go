@@ -14,8 +14,10 @@ import (
 	"strings"
 
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/export"
 )
 
@@ -38,6 +40,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		}
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
+		line = export.AddOpened(line, &e.Event, h.noteKeys)
 		line = bytes.TrimSuffix(gaps.AddTo(line), []byte("}\n"))
 		gaps = export.Gaps{}
 		if e.ID.Phone != 0 && e.ID.Counter == 1 && e.After.Counter == 0 && !e.LinkUnknown() && h.showsBeginnings(e.Position.Term) {
@@ -74,6 +77,7 @@ type Line struct {
 	seenAll   bool             // the export does not say what was seen
 	misplaced bool             // the export lists it at its position, and not at its place
 	gaps      export.Gaps      // on an export's first line
+	noteKey   []byte           // of a restricted note that the export opened
 }
 
 // unstamped reports whether the line is a write that a rescue found in an outbox. Its position is then made up.
@@ -120,6 +124,7 @@ type lineFields struct {
 	Replaces      []event.ID
 	Shown         []event.ID
 	Fields        string
+	NoteKey       string           `json:"note_key"`
 	Again         []event.Position `json:"stamped_again_at"`
 	SeenAgain     []seen           `json:"seen_again"`
 	Former        []event.Position `json:"former_positions"`
@@ -158,6 +163,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	for _, again := range in.SeenAgain {
 		line.seenAgain = append(line.seenAgain, spansIn(again.Essential))
 	}
+	line.noteKey, _ = hex.DecodeString(in.NoteKey) // the import counts a note with no good key, and says so
 	line.Event, err = in.event(w)
 	return line, err
 }
@@ -230,4 +236,11 @@ func fieldsOf(othersInHex string, replaces, shown []event.ID) (event.Fields, err
 		return string(value)
 	}
 	return event.Fields(others).With(event.TagReplaces, list(replaces)).With(event.TagShown, list(shown)), nil
+}
+
+// key is that of a restricted note, if the line has one that opens it.
+func (l *Line) key() (key trust.SharedKey, opens bool) {
+	copy(key[:], l.noteKey)
+	_, err := restricted.OpenWith(&l.Event, key)
+	return key, err == nil
 }

@@ -20,11 +20,12 @@ import (
 // A History is what a pool adds up to, by the rules that a server would apply.
 type History struct {
 	Report
-	view   *ledger.View
-	forked []event.PhoneID // whose events show two devices, whether or not a server has seen that
-	roster *roster.Roster
-	review []event.Entry
-	unsent event.Term // of the writes that no server stamped
+	view     *ledger.View
+	forked   []event.PhoneID // whose events show two devices, whether or not a server has seen that
+	roster   *roster.Roster
+	noteKeys []roster.NoteKey // set only if the kit or several phones consent to opening restricted notes
+	review   []event.Entry
+	unsent   event.Term // of the writes that no server stamped
 }
 
 // showsBeginnings reports whether a boot's first event in a term is the first of its disk, if it has no link.
@@ -62,6 +63,9 @@ func (p *Pool) Merge() (*History, error) {
 		}
 	}
 	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent}
+	if len(p.HolderKeys) > 0 || p.roster.Phones() == 1 {
+		h.noteKeys = p.roster.NoteKeys()
+	}
 	h.forked = l.Order().Forked(h.showsBeginnings)
 	h.Events = h.view.Events()
 	h.Locked = notHeld(l, locked)

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/service/audit"
+	"lifeboat/internal/service/control"
+)
+
+func newAccessCommand() *cobra.Command {
+	var dir string
+	var q audit.Question
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "access --data DIR [KEY]",
+		Short: "Show who has seen a chart, or the whole access log",
+		Long: "Show the access log, the newest entry first. Given a wristband, show who has opened that chart or its restricted notes,\n" +
+			"and every export, since any of those could have had it.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			q.Chart.Key = strings.Join(args, "")
+			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				answer, err := c.Access(ctx, q)
+				if err != nil {
+					return err
+				}
+				if asJSON {
+					return printJSON(cmd.OutOrStdout(), answer)
+				}
+				return printAccesses(cmd, answer)
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	stoppedKitFlag(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&q.Chart.Type, "type", record.PatientType, "the `TYPE` of the chart that KEY names")
+	flags.StringVar(&q.Who, "who", "", "only the entries of the carer, token or phone of this `NAME`")
+	flags.TextVar(&q.Since, "since", time.Time{}, "only entries from this `TIME` on, such as 2026-03-01T08:00:00Z")
+	flags.TextVar(&q.Until, "until", time.Time{}, "only entries up to this `TIME`")
+	flags.Lookup("since").DefValue, flags.Lookup("until").DefValue = "", ""
+	flags.IntVar(&q.Limit, "limit", audit.DefaultLimit, "the most entries to show")
+	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func printAccesses(cmd *cobra.Command, answer audit.Answer) error {
+	t := newTable(cmd.OutOrStdout())
+	t.row("TIME\tWHO\tPHONE\tACTION\tCHART\tDETAIL")
+	for _, e := range answer.Entries {
+		who := cmp.Or(e.Who, "unnamed")
+		if !e.Verified {
+			who += " (no PIN)"
+		}
+		t.row("%s\t%s\t%s\t%s\t%s\t%s", e.Time.Format(time.RFC3339), escaped(who), e.Phone, escaped(string(e.Action)), escaped(e.Chart.Key), escaped(e.Detail))
+	}
+	err := t.Flush()
+	if answer.More {
+		tell(cmd, "There are older entries too; raise --limit, or give --until.")
+	}
+	if answer.Missing > 0 {
+		tell(cmd, "%d entries of the log have not come back from the phones.", answer.Missing)
+	}
+	if len(answer.Away) > 0 {
+		tell(cmd, "Phones that are not connected, and may have more: %d.", len(answer.Away))
+	}
+	return err
+}
+
+// escaped keeps what somebody typed from adding lines to a table, or giving commands to the terminal.
+func escaped(text string) string {
+	quoted := strconv.QuoteToGraphic(text)
+	return quoted[1 : len(quoted)-1]
+}

@@ -1,0 +1,275 @@
+package auditing
+
+import (
+	"cmp"
+	"errors"
+	"hash/fnv"
+	"math"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+const (
+	// Copies is how many phones are given each block.
+	Copies = 6
+	// New entries reach the disk within storeEvery, and set off for the phones within tendEvery.
+	storeEvery = time.Second
+	tendEvery  = 2 * time.Second
+	// While older segments are being fetched, one request follows another after this long.
+	fetchEvery = 50 * time.Millisecond
+	// A client that leaves a request unanswered for this long is passed over.
+	answerWithin = 10 * time.Second
+	// mostSent is how many clients are sent segments, or asked for their entries, in one round.
+	mostSent = 16
+	// A phone may log one entry in this time on average, so that a faulty or stolen one cannot quickly fill the others.
+	entryEvery = 250 * time.Millisecond
+)
+
+var errUnasked = errors.New("entries of the access log that were not asked for")
+
+// A peer is what is known of a client between its connections.
+type peer struct {
+	held    event.Spans   // as it last said
+	useless event.Spans   // those that it has failed to give
+	askAt   time.Duration // when it may next be asked for its entries
+}
+
+// A link is what is known of one connection.
+type link struct {
+	full    bool
+	sending bool        // it has not answered the last segments
+	asked   event.Spans // what it has been asked for, and has not answered
+	askedAt time.Duration
+
+	waiting  bool        // it has had entries of its own, and may not send more yet
+	maySend  bool        // it has been asked for them
+	numbered event.Spans // the numbers of its entries that it has not been told are safe
+	through  uint64      // its own number for the last of those, or zero
+}
+
+// Receive takes one of the log's messages. The term is the open one, or zero.
+func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, message wire.Message) error {
+	p, k := l.peers.Of(c.Client), l.links.Of(c)
+	switch m := message.(type) {
+	case *wire.LogHeld:
+		p.held = m.Held
+		k.full, k.sending = k.full || m.Full, false
+		k.waiting = k.waiting || m.Waiting && !k.maySend
+	case *wire.LogSegments:
+		l.takeSegments(p, k, m)
+		l.tendAt = min(l.tendAt, now+fetchEvery)
+	case *wire.Accesses:
+		if !k.maySend || len(m.Entries) > wire.MaxAccesses || term == 0 {
+			return errUnasked // the phone sends them again on its next connection
+		}
+		before := l.Store(term)
+		for _, e := range m.Entries {
+			e.Actor.Phone = c.Client.Member.Phone
+			l.Add(e)
+		}
+		k.maySend, k.waiting, k.through = false, true, m.Through
+		if after := l.Store(term); after.To > before.To {
+			k.numbered = k.numbered.Extend(event.Span{Term: term, From: before.To + 1, To: after.To})
+		}
+		p.askAt = now + time.Duration(len(m.Entries))*entryEvery
+	}
+	return nil
+}
+
+// Fenced notes a client's first report in a term. Unless a LogHeld follows, it holds nothing.
+func (l *Log) Fenced(h *clients.Client) {
+	p := l.peers.Of(h)
+	p.held, p.useless = nil, nil
+}
+
+func (l *Log) takeSegments(p *peer, k *link, m *wire.LogSegments) {
+	if k.asked == nil {
+		return
+	}
+	lacked := k.asked.Minus(l.shelf().Held())
+	for _, segment := range m.Segments {
+		if _, err := segment.Entries(l.keys); err == nil {
+			l.shelf().Add(segment, math.MaxInt64)
+		} else if segment.Label.Span.Valid() {
+			p.useless = p.useless.Union(event.Spans{segment.Label.Span})
+		}
+	}
+	if lacked.Minus(l.shelf().Held()).Minus(p.useless).Len() == lacked.Len() {
+		p.useless = p.useless.Union(lacked)
+	}
+	k.asked = nil
+}
+
+// heldBy is the entries that a client can be expected to give.
+func (l *Log) heldBy(h *clients.Client) event.Spans {
+	if p := l.peers.Of(h); len(p.useless) > 0 {
+		return p.held.Minus(p.useless)
+	}
+	return l.peers.Of(h).held
+}
+
+// A Sender sends a message once all that has been stored is on the disk.
+type Sender func(*clients.Session, wire.Message)
+
+// Tend does what is due in an open term. It sends nothing while busy reports true.
+func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Sender) {
+	if len(l.unnumbered) > 0 && now >= l.storeAt {
+		l.storeAt = now + storeEvery
+		l.Store(term)
+	}
+	if len(l.keys) == 0 || now < l.tendAt {
+		return
+	}
+	l.tendAt = now + tendEvery
+	if busy() {
+		return
+	}
+	sessions := slices.DeleteFunc(l.clients.Seated(), func(c *clients.Session) bool {
+		return c.Stalled || !c.Fenced && !c.Client.Member.Revoked
+	})
+	l.fetch(now, sessions, send)
+	l.spread(sessions, send)
+	l.tellSafe(sessions, send)
+	l.askForEntries(now, sessions, send)
+}
+
+// fetch asks one client at a time for what the server lacks.
+func (l *Log) fetch(now time.Duration, sessions []*clients.Session, send Sender) {
+	var best *clients.Session
+	var wanted event.Spans
+	for _, c := range sessions {
+		if k := l.links.Of(c); k.asked != nil && now-k.askedAt < answerWithin {
+			return
+		} else if k.asked != nil || best != nil && !best.Client.Slow() {
+			continue
+		}
+		if lacked := l.heldBy(c.Client).Minus(l.shelf().Held()); len(lacked) > 0 {
+			best, wanted = c, lacked
+		}
+	}
+	if best != nil {
+		k := l.links.Of(best)
+		k.asked, k.askedAt = wanted, now
+		send(best, &wire.AskLog{Wanted: wanted})
+	}
+}
+
+// spread sends mirrors all that they lack, and phones what they lack of their blocks.
+func (l *Log) spread(sessions []*clients.Session, send Sender) {
+	owed := l.owedToPhones()
+	sent := 0
+	for _, c := range sessions {
+		if c.Client.Mirror != nil && c.Fenced {
+			owed[c.Client] = l.shelf().Held().Minus(l.peers.Of(c.Client).held)
+		}
+		if k := l.links.Of(c); len(owed[c.Client]) > 0 && !k.sending && !k.full && sent < mostSent {
+			k.sending = true
+			sent++
+			send(c, &wire.LogSegments{Segments: l.shelf().Gather(owed[c.Client], wire.LogBatchBytes)})
+		}
+	}
+}
+
+// blocks gives the entries that the server has of each block, by the number of the block's first.
+func (l *Log) blocks() map[event.Position]event.Spans {
+	blocks := map[event.Position]event.Spans{}
+	for _, it := range l.shelf().Items() {
+		first := event.Position{Term: it.Span.Term, Seq: it.Block}
+		blocks[first] = blocks[first].Extend(it.Span)
+	}
+	return blocks
+}
+
+// owedToPhones gives the rest of a block to each connected phone that has a part of it, and the whole to others until
+// enough have it.
+func (l *Log) owedToPhones() map[*clients.Client]event.Spans {
+	owed := map[*clients.Client]event.Spans{}
+	var takers []*clients.Client
+	for c := range l.clients.Online {
+		if c.Client.Keeps() && !l.links.Of(c).full {
+			takers = append(takers, c.Client)
+		}
+	}
+	enough := l.onPhones(Copies)
+	for first, entries := range l.blocks() {
+		if len(entries.Minus(enough)) == 0 {
+			continue
+		}
+		lackedBy := func(h *clients.Client) event.Spans { return entries.Minus(l.peers.Of(h).held) }
+		copies, _ := l.clients.Answered(func(h *clients.Client) bool { return l.clients.Counts(h) && len(entries.Minus(l.heldBy(h))) == 0 })
+		for _, h := range ranked(takers, first, lackedBy) {
+			if lacked := lackedBy(h); len(lacked) > 0 && (copies < Copies || lacked.Len() < entries.Len()) {
+				owed[h] = owed[h].Union(lacked)
+				copies++
+			}
+		}
+	}
+	return owed
+}
+
+// ranked puts first the phones that lack least of a block. Among equals each block has its own order, so blocks spread evenly.
+func ranked(phones []*clients.Client, block event.Position, lackedBy func(*clients.Client) event.Spans) []*clients.Client {
+	ranks := make(map[*clients.Client]uint64, len(phones))
+	for _, h := range phones {
+		hash := fnv.New32a()
+		hash.Write(pack.Encode([]uint64{uint64(h.Member.Line), uint64(block.Seq), uint64(block.Term)}))
+		ranks[h] = uint64(lackedBy(h).Len())<<32 | uint64(hash.Sum32())
+	}
+	return slices.SortedStableFunc(slices.Values(phones), func(a, b *clients.Client) int { return cmp.Compare(ranks[a], ranks[b]) })
+}
+
+// onPhones is the entries that at least so many phones can be relied on to keep.
+func (l *Log) onPhones(copies int) event.Spans {
+	var sets []event.Spans
+	for _, h := range l.clients.All {
+		if held := l.heldBy(h); len(held) > 0 && l.clients.Counts(h) {
+			sets = append(sets, held)
+		}
+	}
+	return custody.LayersOf(sets, copies).Top()
+}
+
+// askForEntries lets waiting phones send more.
+func (l *Log) askForEntries(now time.Duration, sessions []*clients.Session, send Sender) {
+	sent := 0
+	for _, c := range sessions {
+		if k := l.links.Of(c); k.waiting && sent < mostSent && now >= l.peers.Of(c.Client).askAt {
+			k.waiting, k.maySend = false, true
+			sent++
+			send(c, &wire.AskAccesses{})
+		}
+	}
+}
+
+// tellSafe lets phones drop their own entries. If the phones are too full to make those safe, the server's copy must do.
+func (l *Log) tellSafe(sessions []*clients.Session, send Sender) {
+	safe := l.onPhones(max(1, min(event.SafeCopies, l.clients.ExpectedLines())))
+	if l.phonesFull() {
+		safe = l.shelf().Held()
+	}
+	for _, c := range sessions {
+		if k := l.links.Of(c); k.through != 0 && len(k.numbered.Minus(safe)) == 0 {
+			send(c, &wire.AccessesSafe{Through: k.through})
+			k.through, k.numbered = 0, nil
+		}
+	}
+}
+
+// phonesFull reports whether it is for want of room that too few connected phones can take a new entry.
+func (l *Log) phonesFull() bool {
+	full, withRoom := 0, 0
+	for c := range l.clients.Online {
+		if l.links.Of(c).full {
+			full++
+		} else {
+			withRoom++
+		}
+	}
+	return full > 0 && withRoom < event.SafeCopies
+}

@@ -1,0 +1,122 @@
+// Package auditing keeps a server's access log, and makes it outlive the server.
+//
+// Entries come from the server's own host, and from phones, which keep theirs through any outage. The server numbers them
+// and packs them into segments (this file). It copies each block of segments to a few phones and to every mirror, and
+// fetches back whatever they have and it lacks (copies.go). reading.go gives the log to a reader.
+//
+// Its invariants:
+//  1. Nothing is sent while a rebuild needs the air, and no chart or write ever waits for the log.
+//  2. A phone drops an entry of its own only once three phones hold it in a segment, or all of a smaller site's do, or the
+//     phones have no room for it.
+//  3. No message deletes anything. Every segment stays on its phones for as long as they are enrolled.
+//  4. An entry from a phone bears that phone's number, whatever the phone says.
+package auditing
+
+import (
+	"math"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/format/access"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	// The newest segment is packed again with each new entry, until it has this many.
+	segmentEntries = 64
+	// A block ends at either of these sizes, and is then packed as one segment.
+	blockEntries = 4096
+	blockBytes   = 512 << 10
+	// mostUnnumbered bounds the entries that wait in memory for a term.
+	mostUnnumbered = 1 << 16
+)
+
+// A Log is one server's access log.
+type Log struct {
+	store   store.Store
+	clients *clients.Table
+	keys    []trust.SharedKey // the first encrypts; with none, nothing is logged
+	opened  *access.Shelf     // see shelf
+
+	repeats    access.Repeats
+	unnumbered []access.Entry
+	block      block
+
+	peers   clients.Notes[*clients.Client, peer]
+	links   clients.Notes[*clients.Session, link]
+	tendAt  time.Duration
+	storeAt time.Duration
+}
+
+// A block is the newest entries of the open term.
+type block struct {
+	first   event.Position // the number of its first entry
+	entries []access.Entry
+	bytes   int
+	stored  int // how many of them are on the shelf
+	settled int // how many are in segments that will grow no more
+}
+
+// New makes a log that has not yet read its store.
+func New(st store.Store, table *clients.Table, keys []trust.SharedKey) *Log {
+	return &Log{store: st, clients: table, keys: keys}
+}
+
+func (l *Log) shelf() *access.Shelf {
+	if l.opened == nil {
+		l.opened = access.OpenShelf(l.store)
+	}
+	return l.opened
+}
+
+// Add logs an access. It reaches the store at the next Store.
+func (l *Log) Add(e access.Entry) {
+	if len(l.keys) > 0 && len(l.unnumbered) < mostUnnumbered {
+		l.unnumbered = append(l.unnumbered, e.Bounded())
+	}
+}
+
+// AddUnlessRepeat is Add for a reading that may be made over and over.
+func (l *Log) AddUnlessRepeat(e access.Entry) {
+	if !l.repeats.IsRepeat(e.Bounded()) {
+		l.Add(e)
+	}
+}
+
+// Store numbers the new entries in a term, which must be open, and puts them in the store. It returns the numbers of all
+// that the term has.
+func (l *Log) Store(term event.Term) event.Span {
+	b := &l.block
+	if b.first.Term != term {
+		*b = block{first: event.Position{Term: term, Seq: 1}}
+	}
+	for _, e := range l.unnumbered {
+		b.entries = append(b.entries, e)
+		b.bytes += e.Size()
+		if len(b.entries) == blockEntries || b.bytes >= blockBytes {
+			l.packFrom(0)
+			*b = block{first: event.Position{Term: term, Seq: b.last() + 1}}
+		}
+	}
+	l.unnumbered = nil
+	if b.stored < len(b.entries) {
+		l.packFrom(b.settled)
+		b.stored = len(b.entries)
+	}
+	if b.stored-b.settled >= segmentEntries {
+		b.settled = b.stored
+	}
+	return event.Span{Term: term, From: 1, To: b.last()}
+}
+
+// last is the number of the newest entry.
+func (b *block) last() uint32 { return b.first.Seq + uint32(len(b.entries)) - 1 }
+
+// packFrom shelves the block's entries from an index on, as one segment.
+func (l *Log) packFrom(index int) {
+	b := &l.block
+	span := event.Span{Term: b.first.Term, From: b.first.Seq + uint32(index), To: b.last()}
+	l.shelf().Add(access.Pack(l.keys[0], access.Label{Span: span, Block: b.first.Seq}, b.entries[index:]), math.MaxInt64)
+}

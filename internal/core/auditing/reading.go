@@ -1,0 +1,63 @@
+package auditing
+
+import (
+	"math"
+	"slices"
+
+	"lifeboat/internal/format/access"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// A Reading is the log as it was at one moment. It is safe on any goroutine.
+type Reading struct {
+	// Missing counts the entries that are known to exist, and that the server lacks.
+	Missing int
+	// Unsafe counts those that it has, and that fewer than three phones do.
+	Unsafe int
+
+	shelf  *access.Shelf
+	keys   []trust.SharedKey
+	items  []access.Item
+	newest []access.Entry // those whose segments may yet be replaced, or that are in none
+}
+
+// Read takes no time, as it reads no segment.
+func (l *Log) Read() *Reading {
+	held := l.shelf().Held()
+	known := held
+	for _, h := range l.clients.All {
+		if !h.Member.Revoked {
+			known = known.Union(l.peers.Of(h).held)
+		}
+	}
+	inOpenBlock := func(it access.Item) bool { return it.Span.Term == l.block.first.Term && it.Block == l.block.first.Seq }
+	return &Reading{
+		Missing: known.FromStart().Minus(held).Len(),
+		Unsafe:  held.Minus(l.onPhones(event.SafeCopies)).Len() + len(l.unnumbered),
+		shelf:   l.shelf(), keys: l.keys,
+		items:  slices.DeleteFunc(slices.Clone(l.shelf().Items()), inOpenBlock),
+		newest: slices.Concat(l.block.entries, l.unnumbered),
+	}
+}
+
+// Each visits the entries of one segment at a time, in no particular order. One that a phone sent twice comes twice.
+// It returns the numbers of those that could not be read.
+func (r *Reading) Each(visit func([]access.Entry)) (unreadable event.Spans) {
+	for _, it := range r.items {
+		var entries []access.Entry
+		segment, err := r.shelf.Read(it)
+		if err == nil {
+			entries, err = segment.Entries(r.keys)
+		}
+		if err != nil {
+			unreadable = unreadable.Extend(it.Span)
+		}
+		visit(entries)
+	}
+	visit(r.newest)
+	return unreadable
+}
+
+// Recheck drops the segments of some entries if they are damaged, so that they are fetched again.
+func (l *Log) Recheck(unreadable event.Spans) { l.shelf().Gather(unreadable, math.MaxInt) }

@@ -1,0 +1,98 @@
+// Package access is the format of the access log: who opened which chart, what tokens read, and what operators did.
+//
+// The log is not part of the history. It has no effect on positions, counts, fingerprints or exports, and a rebuild does
+// not wait for it. A server numbers the entries within its term, and packs them into encrypted segments (segment.go).
+// Servers and phones keep those on a [Shelf]. Package auditing decides which phones.
+//
+// Its invariants:
+//  1. A number always stands for the same entry. So of two segments, the one that covers the other can replace it.
+//  2. Only the site's servers can read or make a segment. A phone can lose one, and cannot alter it.
+//  3. No segment is deleted unless it is damaged, or another on the same shelf covers it, or its phone erases itself.
+package access
+
+import (
+	"strings"
+	"time"
+
+	"lifeboat/internal/model/event"
+)
+
+// An Action is the kind of thing that was done.
+type Action string
+
+// The actions. Each says what an entry's Detail is, if it has one.
+const (
+	OpenedChart    Action = "opened_chart"
+	OpenedNote     Action = "opened_note"    // by a carer whom it names; the note's id
+	OverrodeNote   Action = "overrode_note"  // by anyone else; the note's id, and their reason
+	PrintedChart   Action = "printed_chart"  // its summary was shown for printing
+	ReadList       Action = "read_list"      // the screen, or the API's route
+	Exported       Action = "exported"       // any chart could be in it; the format, or the API's route
+	Acted          Action = "acted"          // an operator's act, in words
+	SignedIn       Action = "signed_in"      // with a PIN, or to the console
+	FailedToSignIn Action = "failed_sign_in" // the PIN was wrong
+	GaveNoPIN      Action = "gave_no_pin"    // somebody began to use a phone on their own word
+)
+
+// An Entry is one access.
+type Entry struct {
+	_      struct{} `cbor:",toarray"`
+	Time   int64    // in Unix seconds, by the site's clock as the device knew it
+	Actor  Actor
+	Action Action
+	Chart  event.Entity // zero unless it is of one chart
+	Detail string
+}
+
+// An Actor is who made an access.
+type Actor struct {
+	_        struct{}      `cbor:",toarray"`
+	Phone    event.PhoneID // zero for the API, the console and the commands
+	Name     string        // a person's, or a token's
+	Verified bool          // by a PIN or a token, and not only on their own word
+}
+
+// MaxDetail is the most bytes in an entry's Detail.
+const MaxDetail = 1200
+
+// Size is about how many bytes an entry takes before it is compressed.
+func (e Entry) Size() int {
+	return 16 + len(e.Actor.Name) + len(e.Action) + len(e.Chart.Type) + len(e.Chart.Key) + len(e.Detail)
+}
+
+// Bounded cuts an entry's text to its limits, so that no entry need be refused.
+func (e Entry) Bounded() Entry {
+	for _, name := range []*string{&e.Actor.Name, (*string)(&e.Action), &e.Chart.Type, &e.Chart.Key} {
+		*name = cut(*name, event.MaxName)
+	}
+	e.Detail = cut(e.Detail, MaxDetail)
+	return e
+}
+
+func cut(text string, bytes int) string { return strings.ToValidUTF8(text[:min(len(text), bytes)], "") }
+
+// RepeatWindow is how long one entry stands for the same person's further readings of the same thing.
+// journal/access-log.md has what other lengths cost.
+const RepeatWindow = 4 * time.Hour
+
+// mostRemembered bounds the memory of a Repeats. Forgetting only logs a reading again.
+const mostRemembered = 1 << 15
+
+// Repeats remembers recent readings. The zero value is ready.
+type Repeats struct {
+	last map[Entry]int64 // the time of each, by the entry without its time
+}
+
+// IsRepeat reports whether an entry need not be logged. It remembers one that must.
+func (r *Repeats) IsRepeat(e Entry) bool {
+	now := e.Time
+	e.Time = 0
+	if last, met := r.last[e]; met && now >= last && now-last < int64(RepeatWindow/time.Second) {
+		return true
+	}
+	if r.last == nil || len(r.last) == mostRemembered {
+		r.last = map[Entry]int64{}
+	}
+	r.last[e] = now
+	return false
+}

@@ -1,0 +1,37 @@
+package rescue
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/format/restricted"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/export"
+)
+
+// UnlockNotes copies an export or an archive, and adds the text and the key of each restricted note that a site's key opens.
+// It returns how many those were, and how many notes there were in all.
+func UnlockNotes(w io.Writer, from io.Reader, key trust.SharedKey) (opened, notes int, err error) {
+	out := bufio.NewWriter(w)
+	in := bufio.NewScanner(from)
+	in.Buffer(nil, 8*event.MaxLine) // an archive has each body as a string, with escapes
+	for in.Scan() {
+		line := append(bytes.Clone(bytes.TrimSpace(in.Bytes())), '\n')
+		if kind := gjson.GetBytes(line, "kind").Str; restricted.Is(kind) && !gjson.GetBytes(line, "opened").Exists() {
+			e := event.Event{Kind: kind, Body: []byte(gjson.GetBytes(line, "body").String())}
+			before := len(line)
+			if line = export.AddOpened(line, &e, []roster.NoteKey{{Key: key}}); len(line) > before {
+				opened++
+			}
+			notes++
+		}
+		_, _ = out.Write(line) // Flush reports any failure
+	}
+	return opened, notes, errors.Join(in.Err(), out.Flush())
+}
