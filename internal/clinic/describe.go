@@ -36,7 +36,8 @@ var wordings = map[string]record.Describer{
 	record.KindNote: func(r *record.Record) phrase.Phrase {
 		return cmp.Or(phrase.Plain(r.Field("text")), phrase.Say("record.note"))
 	},
-	record.KindMove: func(r *record.Record) phrase.Phrase { return phrase.Capital(stays.PlaceInWords(r)) },
+	record.KindRestrictedNote: describeRestricted,
+	record.KindMove:           func(r *record.Record) phrase.Phrase { return phrase.Capital(stays.PlaceInWords(r)) },
 	record.KindDischarge: func(r *record.Record) phrase.Phrase {
 		return phrase.Join(" ", phrase.Capital(stays.PlaceInWords(r)), phrase.Label("place.to", r.Field("to")))
 	},

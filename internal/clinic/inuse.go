@@ -50,7 +50,7 @@ func (Care) Edition() int { return 1 }
 // Attachment implements census.Care.
 func (Care) Attachment(kind string) bool {
 	_, known := record.KnownKinds[record.KindOf(kind)]
-	return !known || record.KindOf(kind) == record.KindNote
+	return !known || record.KindOf(kind) == record.KindNote || record.KindOf(kind) == record.KindRestrictedNote
 }
 
 type judge struct {

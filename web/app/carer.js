@@ -1,8 +1,16 @@
-// Who is giving care. Phones are shared, so switching takes two taps and leaves an open form as it is.
+// Who is giving care. Phones are shared, so switching is quick, and leaves an open form as it is.
+// At a site that lists its carers they sign in, and the lock signs them out. Elsewhere they only type a name.
 import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
+import { uncovered } from "./cover.js";
+import { call } from "./engine.js";
+import { showDialog } from "./parts.js";
+import { hasCarers, mayRead } from "./role.js";
 import { change, settings } from "./settings.js";
+import { signIn } from "./sign-in.js";
 import { steady } from "./steady.js";
+import { dotted } from "./words.js";
+/** @import { Status } from "./types.js" */
 
 const remembered = 8;
 
@@ -11,16 +19,41 @@ export const carerButton = h("button", { class: "carer", onclick: chooseCarer })
 fill(carerButton, settings().carer);
 
 /**
- * Asks who is giving care. The first time, it must be answered.
- * @returns {Promise<void>}
+ * Keeps the button true. It says when records are being made with no PIN, as they are once a carer has been removed.
+ * @param {Status} status
  */
-export function chooseCarer() {
+export function showCarer({ user, has_carers }) {
+  const text = user.name && has_carers && !user.signed_in ? dotted(user.name, t("roles.no_pin")) : user.name;
+  if (carerButton.dataset.text !== text) fill(carerButton, (carerButton.dataset.text = text));
+  carerButton.hidden = !mayRead();
+}
+
+/** @param {string} carer */
+const remember = (carer) => change({ carer, carers: [...new Set([carer, ...settings().carers])].slice(0, remembered) });
+
+/** Remembers whom the engine now has as the phone's user. */
+export async function noteCarer() {
+  const status = await call("status");
+  remember(status.user.name);
+  showCarer(status);
+  steady();
+}
+
+/** Follows the start of the app, and each lock. Only a site that lists no carers keeps the last name. */
+export async function resetCarer() {
+  if (hasCarers()) change({ carer: "" });
+  await call("useWithoutPin", settings().carer);
+}
+
+/** Asks for a name alone. */
+function typeName() {
   const { carers } = settings();
   const name = h("input", { required: true, maxlength: 60, pattern: ".*\\S.*", autocomplete: "off" });
   /** @param {string} carer */
   const choose = (carer) => {
-    change({ carer, carers: [...new Set([carer, ...carers])].slice(0, remembered) });
+    remember(carer);
     fill(carerButton, carer);
+    void call("useWithoutPin", carer);
     dialog.close();
     steady();
   };
@@ -40,13 +73,23 @@ export function chooseCarer() {
       h("button", { class: "primary" }, t("carer.continue")),
     ),
   );
-  document.body.append(dialog);
-  dialog.showModal();
-  return new Promise((closed) => dialog.addEventListener("close", () => closed(dialog.remove())));
+  return showDialog(dialog);
 }
 
-/** The carer's name, asked for if there is none. */
+/** Asks who is giving care. */
+export async function chooseCarer() {
+  if (!hasCarers()) return typeName();
+  if (await signIn(true)) await noteCarer();
+}
+
+/** The question that is being asked, so that it is never on the screen twice. @type {Promise<void> | undefined} */
+let asking;
+
+/** The carer's name. If there is none, it is asked for until it is given. */
 export async function carer() {
-  while (!settings().carer) await chooseCarer();
+  while (!settings().carer && mayRead()) {
+    await uncovered();
+    if (!settings().carer) await (asking ??= chooseCarer().finally(() => (asking = undefined)));
+  }
   return settings().carer;
 }

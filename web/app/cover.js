@@ -10,7 +10,7 @@ import { steady } from "./steady.js";
  * @param {...Child} content
  */
 export function cover(title, ...content) {
-  document.querySelector("dialog")?.close();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   fill(part("cover"), h("img", { src: "/app/icon.svg", alt: "" }), h("h1", {}, title), ...content);
   part("cover").hidden = false;
   part("app").hidden = true;
@@ -22,7 +22,13 @@ export function uncover() {
   part("cover").hidden = true;
   part("app").hidden = false;
   steady();
+  part("app").dispatchEvent(new Event("uncovered"));
 }
 
 /** Whether the app is hidden. */
 export const covered = () => part("app").hidden;
+
+/** Resolves once the app is on show. */
+export async function uncovered() {
+  if (covered()) await new Promise((shown) => part("app").addEventListener("uncovered", shown, { once: true }));
+}

@@ -1,9 +1,12 @@
 // Locks the app at its start, on request, and when nobody has touched it for a while. Syncing goes on behind the lock.
 import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
+import { carer, noteCarer, resetCarer } from "./carer.js";
 import { covered, uncover } from "./cover.js";
 import { button } from "./parts.js";
 import { choosePin, demandPin } from "./pin.js";
+import { hasCarers } from "./role.js";
+import { signIn } from "./sign-in.js";
 /** @import { Status } from "./types.js" */
 
 const idleMs = 5 * 60_000;
@@ -24,11 +27,16 @@ for (const name of ["pointerdown", "keydown"]) {
   addEventListener(name, () => idle() || (touched = clocks()), { capture: true });
 }
 
-/** Hides the app until the PIN is entered. */
+/** Hides the app until the phone's PIN, or a carer's own, is entered. */
 export async function lock() {
-  await demandPin(unsaved);
+  void resetCarer();
+  await new Promise((unlocked) => {
+    const useOwnPin = async () => (await signIn(false)) && unlocked(noteCarer());
+    void demandPin(unsaved, hasCarers() && button(t("roles.use_own_pin"), useOwnPin, "primary")).then(unlocked);
+  });
   touched = clocks();
   uncover();
+  await carer();
 }
 
 /** Asks for a new PIN in place of the old one. */

@@ -2,7 +2,7 @@
 import { h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { watchServer } from "./alarm.js";
-import { carer } from "./carer.js";
+import { showCarer } from "./carer.js";
 import { cover, covered } from "./cover.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { CutShort, install, installed, keepInstalled, updateNeeded } from "./install.js";
@@ -13,6 +13,7 @@ import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
 import { recording } from "./record.js";
 import { rest } from "./rest.js";
+import { followRole } from "./role.js";
 import { showSite } from "./site-bar.js";
 import { checkName, eraseSite, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
@@ -61,6 +62,7 @@ async function work() {
   const screen = covered() ? undefined : current();
   status = await call("work", { visible: !document.hidden, focus: screen?.focus });
   followSite(status);
+  followRole(status);
   if (status.news) screen?.hear?.(status.news);
 }
 
@@ -69,15 +71,15 @@ const formOpen = () => current()?.focus !== undefined;
 
 async function keepUp() {
   const { showBadge, showTabs } = await screens;
-  let { ward } = status;
+  let { ward, role } = status;
   for (let drawn = status.version; ;) {
     await work();
     if (status.erased) return halt(t("start.erased"), t("start.erased_advice"));
     if (status.retired) return retire();
-    for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
+    for (const watch of [showSite, showStanding, showBadge, showCarer, watchLock, watchServer]) watch(status);
     if (updateNeeded() && !formOpen() && !recording()) return location.reload();
-    if (!formOpen() && (status.ward !== ward || (await followWording(status)))) {
-      ward = status.ward;
+    if (!formOpen() && (status.ward !== ward || status.role !== role || (await followWording(status)))) {
+      ({ ward, role } = status);
       await showTabs(() => status);
     }
     const { version, busy } = status;
@@ -110,12 +112,13 @@ async function main() {
     status = await call("status");
   }
   followSite(status);
+  followRole(status);
   await followWording(status);
   const unlocked = lock();
   await (await screens).showTabs(() => status);
   performance.mark("ready");
   addEventListener("hashchange", followSlip);
-  await Promise.all([keepUp(), unlocked.then(carer), askToPersist(), followSlip(), keepInstalled(() => status)]);
+  await Promise.all([keepUp(), unlocked, askToPersist(), followSlip(), keepInstalled(() => status)]);
 }
 
 /** Fetches the app, however many phones are ahead of this one, and starts it. */

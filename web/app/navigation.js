@@ -3,6 +3,7 @@ import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { carerButton } from "./carer.js";
 import { button, part } from "./parts.js";
+import { mayWrite } from "./role.js";
 import { reason } from "./words.js";
 /** @import { Child } from "../common/dom.js" */
 /** @import { Entity } from "./types.js" */
@@ -49,12 +50,19 @@ export function start(screen) {
 }
 
 /**
+ * What a phone that may not write shows in place of a form.
+ * @param {Screen} form
+ * @returns {Screen}
+ */
+const readsOnly = ({ title }) => ({ title, draw: () => h("p", { class: "problem" }, t("roles.reads_only")) });
+
+/**
  * Opens a screen on top of this one.
  * @param {Screen} screen
  */
 export function open(screen) {
   if (history.state !== "inside") history.pushState("inside", "");
-  stack.push(screen);
+  stack.push(screen.focus && !current()?.focus && !mayWrite() ? readsOnly(screen) : screen);
   return show();
 }
 

@@ -18,6 +18,17 @@ export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(
  */
 export const button = (label, onclick, style) => h("button", { type: "button", class: style, onclick }, label);
 
+/**
+ * Shows a dialog over the screen, and resolves once it has been closed. The lock closes it too.
+ * @param {HTMLDialogElement} dialog
+ * @returns {Promise<void>}
+ */
+export function showDialog(dialog) {
+  document.body.append(dialog);
+  dialog.showModal();
+  return new Promise((closed) => dialog.addEventListener("close", () => closed(dialog.remove())));
+}
+
 /** @param {string} text */
 export const empty = (text) => h("p", { class: "empty" }, text);
 

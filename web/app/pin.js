@@ -62,8 +62,9 @@ export async function choosePin(wayOut) {
 /**
  * Resolves once the right PIN has been entered. On a phone that has none, it is chosen.
  * @param {Child} hint
+ * @param {Child} [otherWay] A button that lets somebody in by other means. The promise then never resolves.
  */
-export async function demandPin(hint) {
+export async function demandPin(hint, otherWay) {
   const { pin } = settings();
   if (!pin) return choosePin();
   for (let title = t("lock.enter"); ; title = t("lock.wrong")) {
@@ -71,7 +72,7 @@ export async function demandPin(hint) {
       cover(t("lock.too_many"), h("p", {}, t("lock.wait")));
       await new Promise((over) => setTimeout(over, pauseMs));
     }
-    const right = (await hash(await ask(title, hint), pin.salt)) === pin.hash;
+    const right = (await hash(await ask(title, hint, otherWay), pin.salt)) === pin.hash;
     change({ wrongPins: right ? 0 : settings().wrongPins + 1 });
     if (right) return;
   }

@@ -21,11 +21,20 @@ import { storeSettings, storedSettings } from "./device.js";
  * @property {boolean} alwaysOn
  * @property {{ salt: string, hash: string }} [pin]
  * @property {number} wrongPins In a row.
+ * @property {Record<string, number | undefined>} wrongOwnPins The same, for each carer's own PIN.
  */
 
 /** @returns {Settings} */
 export function settings() {
-  const defaults = { store: "lifeboat", sites: {}, carer: "", carers: [], alwaysOn: false, wrongPins: 0 };
+  const defaults = {
+    store: "lifeboat",
+    sites: {},
+    carer: "",
+    carers: [],
+    alwaysOn: false,
+    wrongPins: 0,
+    wrongOwnPins: {},
+  };
   return { ...defaults, ...storedSettings() };
 }
 

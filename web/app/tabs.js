@@ -3,6 +3,7 @@ import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { start } from "./navigation.js";
 import { part } from "./parts.js";
+import { mayRead } from "./role.js";
 import { bloodScreen } from "./screens/blood.js";
 import { boardScreen } from "./screens/board.js";
 import { dueScreen } from "./screens/due.js";
@@ -13,22 +14,28 @@ import { moreScreen } from "./screens/more.js";
 
 const badge = h("span", { class: "badge" });
 
+const holderScreen = () => ({ title: t("roles.holder"), draw: () => h("p", {}, t("roles.holder_does")) });
+
 /**
  * Draws the bar, and opens one of its screens.
  * @param {() => Status} status
  * @param {"ward" | "more"} [first]
  */
 export function showTabs(status, first = "ward") {
-  const screens = {
+  const more = () => moreScreen(status, () => void showTabs(status, "more"));
+  const readersScreens = {
     ward: () => boardScreen(status().ward),
     due: () => dueScreen(status().ward),
     find: () => findScreen(status().ward),
     blood: bloodScreen,
     inbox: inboxScreen,
-    more: () => moreScreen(status, () => void showTabs(status, "more")),
+    more,
   };
+  const screens = mayRead() ? readersScreens : { ward: holderScreen, inbox: inboxScreen, more };
+  /** @param {string} name */
+  const label = (name) => (name === "ward" && !mayRead() ? t("roles.holder") : t(`tabs.${name}`));
   const tabs = Object.entries(screens).map(([name, screen]) => {
-    const tab = h("button", { "aria-current": name === first && "page" }, t(`tabs.${name}`), name === "inbox" && badge);
+    const tab = h("button", { "aria-current": name === first && "page" }, label(name), name === "inbox" && badge);
     tab.addEventListener("click", () => {
       for (const other of tabs) other.ariaCurrent = other === tab ? "page" : null;
       void start(screen());

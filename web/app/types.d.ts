@@ -6,6 +6,10 @@ export type Body = Record<string, string | string[] | number | boolean | undefin
 export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
 
 export interface Status {
+  role: "carer" | "reader" | "holder";
+  /** The site lists its carers, so they sign in. */
+  has_carers: boolean;
+  user: { name: string; signed_in: boolean };
   /** The key of the site that it has joined, or has asked to. */
   site: string;
   enrolled: boolean;
@@ -208,6 +212,8 @@ export interface Order {
 
 /** What a patient's chart and a unit's have in common. */
 export interface Page {
+  /** The records whose writer gave no PIN, at a site that lists its carers. */
+  without_pin?: string[];
   lacks: string;
   complete: boolean;
   earlier: number;
@@ -354,6 +360,11 @@ export interface Calls {
   servers(): string[];
   join(link: string): void;
   status(): Status;
+  carers(): string[];
+  /** Whether the PIN was that carer's. */
+  signIn(carer: { name: string; pin: string }): boolean;
+  useWithoutPin(name: string): void;
+  openNote(note: { id: string; reason: string }): { body?: Body; needs_reason: boolean };
   work(how: { visible: boolean; focus?: Entity }): Status;
   reportItems(): ReportItem[];
   board(): Row[];

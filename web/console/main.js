@@ -11,6 +11,7 @@ import { kitChange } from "./screens/kit.js";
 import { missingScreen } from "./screens/missing.js";
 import { overview } from "./screens/overview.js";
 import { patients } from "./screens/patients.js";
+import { people } from "./screens/people.js";
 import { phones } from "./screens/phones.js";
 import { dailyReport } from "./screens/report.js";
 import { proofScreen } from "./screens/proof.js";
@@ -28,6 +29,7 @@ import { showTimesIn, some } from "./words.js";
 const screens = {
   "#overview": ["Overview", overview],
   "#phones": ["Phones", phones],
+  "#people": ["People", people],
   "#servers": ["Servers", servers],
   "#kit": ["", kitChange],
   "#enrol": ["Enrol", enrol],

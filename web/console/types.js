@@ -49,6 +49,7 @@
  * @typedef {object} Phone
  * @property {string} name
  * @property {string} ward
+ * @property {string} role
  * @property {boolean} online
  * @property {boolean} heard
  * @property {string} [known_until]

@@ -60,7 +60,7 @@ var (
 	KnownKinds = vocabularyOf(
 		KindRegister, KindTriage, KindAllergy, KindVitals, KindOrder, KindDose, KindSurgery, KindNote, KindMove,
 		KindDischarge, KindMerge, KindSplit, KindTransfusion, KindBloodReceive, KindBloodHandover, KindBloodReturn,
-		KindBloodDiscard, KindCorrection, KindAcknowledge, KindFiling, KindTask,
+		KindBloodDiscard, KindCorrection, KindAcknowledge, KindFiling, KindTask, KindRestrictedNote,
 	)
 )
 

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // logWithin is how long a note waits for its opening to reach the disk. A full phone must not keep it from a carer.
@@ -55,9 +56,12 @@ type OpenedNote struct {
 // openNote opens a restricted note of the open chart. Its text goes to the screen, and into no cache.
 func (a *App) openNote(in noteRequest) (OpenedNote, error) {
 	host, body, err := a.decryptNote(in)
-	if errors.Is(err, restricted.ErrReasonNeeded) {
+	switch {
+	case errors.Is(err, restricted.ErrReasonNeeded):
 		return OpenedNote{NeedsReason: true}, nil
-	} else if err != nil {
+	case errors.Is(err, restricted.ErrNoKey):
+		return OpenedNote{}, phrase.Error("role.no_note_key")
+	case err != nil:
 		return OpenedNote{}, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), logWithin)

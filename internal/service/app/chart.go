@@ -24,6 +24,8 @@ type Page struct {
 	Earlier  int                      `json:"earlier"`  // how many records are left out
 	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes, and of colleagues' that have no stamp
 	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
+	// WithoutPIN is the records whose writer gave no PIN, at a site that lists its carers.
+	WithoutPIN []event.ID `json:"without_pin,omitempty"`
 }
 
 // A Chart is a patient's screen. Its orders are the current ones.
@@ -111,6 +113,9 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 	self := engine.Self.Phone
 	for _, r := range *timeline {
 		page.noteTime(r)
+		if r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN) {
+			page.WithoutPIN = append(page.WithoutPIN, r.ID)
+		}
 		if r.ID.Phone == self {
 			page.States[r.ID] = event.Safe // nothing else leaves the outbox
 		} else if r.Position.Seq == 0 && !r.Missing {

@@ -1,19 +1,19 @@
 package app
 
 import (
-	"errors"
 	"slices"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/phrase"
 )
 
 // holderCalls are the screens' requests that show nobody else's records.
 var holderCalls = []string{"status", "servers", "lookAt", "checkpoints", "rescue", "handoverFile", "inbox", "dismiss"}
 
-var errMayNotRead = errors.New("this phone only holds encrypted copies, and cannot show records")
+var errMayNotRead = phrase.Error("role.may_not_read")
 
 // People says what this phone may do, and who is using it.
 type People struct {

@@ -3,6 +3,7 @@ package app
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 )
 
 // Write takes one write in the command line's JSON form, and returns once it is on this phone's disk. On a full disk
@@ -87,6 +89,9 @@ func (a *App) submitOne(w event.Write) (event.Event, error) {
 	w.Basis = a.basis(w)
 	w.Replaces = append(w.Replaces, w.Basis.Superseded...)
 	id, err := a.host.Write(w)
+	if errors.Is(err, phone.ErrMayNotWrite) {
+		err = phrase.Error("role.may_not_write")
+	}
 	if err != nil {
 		return event.Event{}, err
 	}

@@ -8,9 +8,11 @@ import { doseForm, orderForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
 import { photoForm } from "../forms/photo.js";
+import { restrictedNoteForm } from "../forms/restricted.js";
 import { taskForm, theatreForm, tourniquetForm } from "../forms/task.js";
 import { open, refresh } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
+import { hasCarers, mayWrite } from "../role.js";
 import { vitalsText } from "../words.js";
 import { drugSection } from "./drugs.js";
 import { flagCard } from "./flag.js";
@@ -60,9 +62,11 @@ export function chartScreen(key) {
     const chart = await call("chart", query);
     if (chart.records === 0 && !meant) return unknownWristband(chart, openAnyway);
     const { keys, complaint } = chart;
-    const buttons = Object.entries(actions()).map(([name, form]) =>
-      button(t(`chart.${name}`), () => open(form(chart))),
-    );
+    const buttons = Object.entries(actions())
+      .filter(([name]) => mayWrite() || name === "summary")
+      .map(([name, form]) => button(t(`chart.${name}`), () => open(form(chart))));
+    if (mayWrite() && hasCarers())
+      buttons.push(button(t("roles.restricted_note"), () => open(restrictedNoteForm(chart))));
     return [
       patientHeading(chart),
       flagCard(chart),

@@ -4,8 +4,10 @@ import { t } from "../../common/messages.js";
 import { addendumForm } from "../forms/care.js";
 import { correctionForm } from "../forms/correction.js";
 import { decideButton } from "../forms/decision.js";
+import { openRestrictedNote } from "../forms/restricted.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
+import { mayWrite } from "../role.js";
 import { stateTag } from "../standing.js";
 import { alertText, dotted, isToSort, standingAlerts, when } from "../words.js";
 /** @import { Chart, Line, Page } from "../types.js" */
@@ -44,7 +46,12 @@ export function caveats(page) {
 function byline({ id, time, author, body }, page) {
   const given = page.at[id];
   const at = given === undefined ? when(time) : t("history.written_later", { given: when(given), written: when(time) });
-  return dotted(at, typeof body?.by === "string" && body.by, author);
+  return dotted(
+    at,
+    typeof body?.by === "string" && body.by,
+    page.without_pin?.includes(id) && t("roles.no_pin"),
+    author,
+  );
 }
 
 /**
@@ -64,8 +71,14 @@ function row(line, page) {
       h("small", {}, byline(line, page)),
       state && stateTag(state),
     ),
-    addendum && button(t("history.add"), () => open(addendumForm(page, line)), "quiet"),
-    !line.missing && !line.struck && button(t("history.correct"), () => open(correctionForm(line, page)), "quiet"),
+    line.kind === "restricted_note" &&
+      !line.missing &&
+      button(t("roles.open"), () => openRestrictedNote(line), "quiet"),
+    mayWrite() && addendum && button(t("history.add"), () => open(addendumForm(page, line)), "quiet"),
+    mayWrite() &&
+      !line.missing &&
+      !line.struck &&
+      button(t("history.correct"), () => open(correctionForm(line, page)), "quiet"),
   );
 }
 

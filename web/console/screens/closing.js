@@ -17,6 +17,10 @@ const files = {
   archive: ["Signed archive", "Every record, exactly as written. This is the one that must be kept."],
   patients: ["List of patients", "One row for each patient, for a spreadsheet."],
   "fhir-zip": ["FHIR files", "One file for each type of resource, for another records system."],
+  "jsonl&reason=the+end+of+the+mission": [
+    "Records with restricted notes opened",
+    "In the other files, only the kit opens those notes. Saving this one is logged.",
+  ],
 };
 
 /** @param {Status} status */

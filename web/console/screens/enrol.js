@@ -2,6 +2,7 @@
 import { fill, h } from "../../common/dom.js";
 import { answersQuery, questionList, showAgain } from "../answers.js";
 import { call, Refusal } from "../api.js";
+import { roleSelect } from "../roles.js";
 import { drawSlip, madeHere, noteStates, remember } from "../slips.js";
 import { card, careful, field, form, table } from "../ui.js";
 import { count, some } from "../words.js";
@@ -10,14 +11,17 @@ import { count, some } from "../words.js";
 /** @import { Slip } from "../slips.js" */
 /** @import { Addresses, Link, ListedPhone, Screen, Status } from "../types.js" */
 
+/** @typedef {Slip & {role: string}} UnusedSlip */
+
 const invitations = async () =>
-  /** @type {{slips: Slip[], states: Record<string, Slip["state"]>}} */ (await call("GET", "invitations"));
+  /** @type {{slips: UnusedSlip[], states: Record<string, Slip["state"]>}} */ (await call("GET", "invitations"));
 
 /**
  * Makes a slip for each phone that has no problem, and gives the others, with any that the server refused.
  * @param {ListedPhone[]} phones
+ * @param {string} role
  */
-async function makeSlips(phones) {
+async function makeSlips(phones, role) {
   const left = [];
   let silence = "";
   for (const phone of phones) {
@@ -25,7 +29,9 @@ async function makeSlips(phones) {
     let problem = phone.problem ?? silence;
     try {
       if (!problem) {
-        const { id, ...join } = /** @type {Link & {id: string}} */ (await call("POST", "invitations", { name, ward }));
+        const { id, ...join } = /** @type {Link & {id: string}} */ (
+          await call("POST", "invitations", { name, ward, role })
+        );
         remember({ name, ward, id, join, state: "unused" });
       }
     } catch (error) {
@@ -54,6 +60,7 @@ const phoneTable = (phones) =>
 function listCard() {
   const typed = h("textarea", { rows: 4, placeholder: "theatre tablet, 1\nred 1-30, 2" });
   const file = h("input", { type: "file", accept: ".csv,.tsv,.txt", onchange: () => fill(understood) });
+  const role = roleSelect("carer");
   const understood = h("div");
   typed.addEventListener("input", () => {
     file.value = ""; // whichever was used last counts
@@ -77,7 +84,7 @@ function listCard() {
     if (again.length > 0) notes.push(`The earlier slips of these will stop working: ${some(again)}.`);
     const sound = phones.filter((phone) => !phone.problem).length;
     async function make() {
-      const left = await makeSlips(phones);
+      const left = await makeSlips(phones, role.value);
       fill(understood, left.length > 0 && [h("h2", {}, "No slip was made for these"), phoneTable(left)]);
     }
     fill(
@@ -100,6 +107,7 @@ function listCard() {
         typed,
       ),
       field("Or choose a CSV file", file),
+      field("What these phones may do", role),
     ),
     understood,
   );
@@ -122,16 +130,16 @@ function readyCard() {
   );
 }
 
-/** @param {Slip[]} unused */
+/** @param {UnusedSlip[]} unused */
 function unusedCard(unused) {
   const printable = new Set(madeHere().flatMap(({ name, join }) => (join ? [name] : [])));
-  const rows = unused.map(({ name, ward }) => [
+  const rows = unused.map(({ name, ward, role }) => [
     h("bdi", {}, name),
     ward,
     [
       !printable.has(name) &&
         careful("Make again", `Make a new slip for ${name}? The old one stops working.`, async () => {
-          const [refused] = await makeSlips([{ line: 0, name, ward }]);
+          const [refused] = await makeSlips([{ line: 0, name, ward }], role);
           if (refused) throw new Error(refused.problem);
         }),
       careful("Cancel", `Stop the slip for ${name} from working?`, () => call("POST", "cancellations", { name })),

@@ -1,6 +1,7 @@
 // The roster, with each phone's ward, revocation and write-off.
 import { h } from "../../common/dom.js";
 import { call } from "../api.js";
+import { roleSelect } from "../roles.js";
 import { card, careful, table } from "../ui.js";
 import { count, lastContact } from "../words.js";
 import { receiveCard } from "./receive.js";
@@ -35,6 +36,22 @@ function changeWard(name, ward) {
   };
   // The title ties the button to its row, so that a refresh never leaves it with another phone's listener.
   return h("button", { type: "button", title: `${name}: ${ward}`, onclick }, "Change ward");
+}
+
+/** @param {Phone} phone */
+function changeRole({ name, role, revoked }) {
+  async function onchange() {
+    const wanted = select.value;
+    try {
+      if (confirm(`Make ${name} a ${wanted}'s phone?`))
+        return await call("POST", "roles", { phone: name, role: wanted });
+    } catch (error) {
+      alert(/** @type {Error} */ (error).message);
+    }
+    return (select.value = role);
+  }
+  const select = roleSelect(role, { "aria-label": `Role of ${name}`, title: `${name}: ${role}`, onchange });
+  return !revoked && select;
 }
 
 /** @param {Phone} phone */
@@ -83,7 +100,7 @@ async function revokeTicked() {
 export const phones = () => ({
   live(status) {
     const sorted = status.phones.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-    const rows = sorted.map((p) => [nameWithTick(p), p.ward, state(p), p.online ? "Now" : lastContact(p), actions(p)]);
+    const rows = sorted.map((p) => [nameWithTick(p), p.ward, state(p), p.online ? "Now" : lastContact(p), changeRole(p), actions(p)]);
     const advice = h(
       "p",
       { class: "quiet" },
@@ -95,7 +112,7 @@ export const phones = () => ({
       card(
         count(rows.length, "phone"),
         advice,
-        table(["Phone", "Ward", "State", "Last contact", ""], rows),
+        table(["Phone", "Ward", "State", "Last contact", "Role", ""], rows),
         h("p", {}, h("button", { type: "button", onclick: revokeTicked }, "Shut out the ticked phones")),
       ),
     );
