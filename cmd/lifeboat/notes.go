@@ -42,7 +42,7 @@ func newUnlockNotesCommand() *cobra.Command {
 		Use:   "unlock --kit FILE EXPORT > FILE",
 		Short: "Copy an export or an archive with its restricted notes opened, when its site is gone",
 		Long: "Copy a jsonl export or an archive, adding the text and the key of each restricted note, as `export --reason` does.\n" +
-			"It needs the kit that the site had when the notes were written. No server is involved, so nothing is logged.",
+			"No server is involved, so nothing is logged.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			k, err := givenKit(cmd)
@@ -54,7 +54,7 @@ func newUnlockNotesCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			opened, notes, err := rescue.UnlockNotes(cmd.OutOrStdout(), file, k.Dealer().NoteKey())
+			opened, notes, err := rescue.UnlockNotes(cmd.OutOrStdout(), file, k.Dealer())
 			if err == nil {
 				tell(cmd, "That kit opened %d of %d restricted notes.", opened, notes)
 			}

@@ -20,7 +20,10 @@ async function ward(t) {
   t.after(() => site.destroy());
   const desk = new NativePhone(site, "desk", "--powered").start();
   t.after(() => desk.destroy());
-  const [first, second] = await Promise.all([enrolAmongHubs(t, site, "first", 1), enrolAmongHubs(t, site, "second", 1)]);
+  const [first, second] = await Promise.all([
+    enrolAmongHubs(t, site, "first", 1),
+    enrolAmongHubs(t, site, "second", 1),
+  ]);
   await first.record("Register", { Wristband: "P-1", Name: "Zawadi" });
   await second.sees("Zawadi");
   const operator = await openConsole(site);
@@ -36,7 +39,9 @@ async function ward(t) {
  */
 const call = (phone, method, argument) =>
   phone.page.evaluate(async ({ path, method, argument }) => (await import(path)).call(method, argument), {
-    path: "/app/engine.js", method, argument,
+    path: "/app/engine.js",
+    method,
+    argument,
   });
 
 /**
@@ -56,7 +61,8 @@ test("with no server, carers sign in and open a restricted note, and the next se
   await press(operator, "Read the list");
   await press(operator, "Add 2 carers");
   const drawn = await operator.getByRole("cell", { name: /^\d{6}$/ }).innerText();
-  for (const phone of [first, second]) await eventually(async () => assert.ok((await call(phone, "status")).has_carers));
+  for (const phone of [first, second])
+    await eventually(async () => assert.ok((await call(phone, "status")).has_carers));
   await site.destroy();
 
   await first.page.reload();
@@ -98,7 +104,7 @@ test("with no server, carers sign in and open a restricted note, and the next se
   for (const { page } of [first, second]) assert.ok(!(await storedText(page)).includes(secret));
 
   await second.page.reload();
-  await site.serveBlank();
+  await site.serve("--kit", site.kit);
   const next = await openConsole(site);
   t.after(() => next.context().close());
   await press(next, "People");
@@ -139,7 +145,7 @@ test("a reader cannot write, a holder is shown nothing even by a hub, and either
   await first.sees("On three phones");
   await eventually(async () => assert.doesNotMatch(await storedText(second.page), /cefazolin|chlorhexidine/));
 
-  await site.serveBlank();
+  await site.serve("--kit", site.kit);
   await eventually(() => site.run("role", "second", "carer"));
   await second.sees("Zawadi");
   await second.openChart("P-1");

@@ -123,7 +123,7 @@ func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Se
 		l.storeAt = now + storeEvery
 		l.Store(term)
 	}
-	if len(l.keys) == 0 || now < l.tendAt {
+	if now < l.tendAt {
 		return
 	}
 	l.tendAt = now + tendEvery

@@ -17,7 +17,7 @@ import (
 // keeps some of the site's log, which it cannot read.
 
 const (
-	accessPrefix = "pa"
+	accessPrefix = "plog"
 	// Segments of the log take at most one part in so many of the budget.
 	accessLogShare = 25
 	// bytesInAccess is allowed for each of the phone's own entries.

@@ -12,7 +12,7 @@ import (
 
 func (s *Server) loadAccessLog() {
 	var keys []trust.SharedKey
-	for _, dealer := range s.dealers() {
+	for _, dealer := range s.cfg.Dealer.WithEarlier() {
 		keys = append(keys, dealer.LogKey())
 	}
 	s.accessLog = auditing.New(s.store, s.clients, keys)

@@ -58,8 +58,8 @@ func TestTheAccessLogOutlivesTheServerAndThePhoneThatMadeIt(t *testing.T) {
 	})
 	s.wake(reader)
 	s.run(90 * time.Second)
-	if log := s.server.AccessLog(); len(s.logged()) != readings || log.Unsafe+len(keysWith(reader, "pa")) > 0 {
-		t.Fatalf("the log has %d entries, of which %d are unsafe and %d still on their phone", len(s.logged()), log.Unsafe, len(keysWith(reader, "pa")))
+	if log := s.server.AccessLog(); len(s.logged()) != readings || log.Unsafe+len(keysWith(reader, "plog")) > 0 {
+		t.Fatalf("the log has %d entries, of which %d are unsafe and %d still on their phone", len(s.logged()), log.Unsafe, len(keysWith(reader, "plog")))
 	}
 	want := s.logged()
 	s.replace()
@@ -88,13 +88,13 @@ func TestAPhoneKeepsItsEntriesUntilThreePhonesHoldThem(t *testing.T) {
 	for n := 1; n <= 2; n++ {
 		s.openCharts(phones[0], 0, n)
 		s.run(10 * time.Second)
-		if len(s.logged()) != n || len(keysWith(phones[0], "pa")) != n {
-			t.Fatalf("of %d entries the server has %d, and the phone %d", n, len(s.logged()), len(keysWith(phones[0], "pa")))
+		if len(s.logged()) != n || len(keysWith(phones[0], "plog")) != n {
+			t.Fatalf("of %d entries the server has %d, and the phone %d", n, len(s.logged()), len(keysWith(phones[0], "plog")))
 		}
 	}
 	s.wake(phones[2])
 	s.run(10 * time.Second)
-	if left := len(keysWith(phones[0], "pa")); left > 0 {
+	if left := len(keysWith(phones[0], "plog")); left > 0 {
 		t.Errorf("the phone still has %d", left)
 	}
 }

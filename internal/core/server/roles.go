@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
-	"lifeboat/internal/model/unlock"
 )
 
 // This file changes who may do what, and holds each phone to its role.
@@ -91,19 +90,11 @@ func (s *Server) holderKey() *run.Key {
 // decrypted undoes the encryption of a run that has been on a holder. A run that cannot be decrypted fails its seal later.
 func (s *Server) decrypted(r run.Run) run.Run {
 	if r.Encrypted() {
-		for _, dealer := range s.dealers() {
+		for _, dealer := range s.cfg.Dealer.WithEarlier() {
 			r = run.Key(dealer.HolderKey()).Decrypt(r)
 		}
 	}
 	return r
-}
-
-// dealers is the present kit's dealer, and then those of earlier kits.
-func (s *Server) dealers() []*unlock.Dealer {
-	if s.cfg.Dealer == nil {
-		return nil
-	}
-	return append([]*unlock.Dealer{s.cfg.Dealer}, s.cfg.EarlierDealers...)
 }
 
 // decryptAnswer is decrypted for every run that a phone has uploaded.

@@ -53,10 +53,8 @@ type Config struct {
 	// earlier kits'. The public half of the last goes on a roster that has none.
 	HandoverKeys []*ecdh.PrivateKey
 	// Dealer makes the keys with which phones unlock servers, and lock their rescue files.
-	Dealer *unlock.Dealer
-	// EarlierDealers are those of the kits that the site had before. What was encrypted with their keys can still be read.
-	EarlierDealers []*unlock.Dealer
-	Rehearsal      *Rehearsal // set only for the blank server of one
+	Dealer    *unlock.Dealer
+	Rehearsal *Rehearsal // set only for the blank server of one
 	// DirectoryKey locks the parts of the directory that name patients.
 	DirectoryKey directory.Key
 	// DiskBehind, if set, reports whether too much has been put in the store that is not yet synced.

@@ -104,3 +104,12 @@ func (d *Dealer) LogKey() trust.SharedKey { return trust.SharedKey(d.HolderKey()
 
 // NoteKey is the key of restricted notes that a server puts on the roster.
 func (d *Dealer) NoteKey() trust.SharedKey { return trust.SharedKey(d.HolderKey()).Derive('R', nil) }
+
+// WithEarlier lists the dealer and then those of earlier kits, whose keys open what was encrypted before a change of kit.
+// It is empty for nil.
+func (d *Dealer) WithEarlier() []*Dealer {
+	if d == nil {
+		return nil
+	}
+	return append([]*Dealer{d}, d.Earlier...)
+}

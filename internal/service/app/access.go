@@ -29,13 +29,13 @@ func (a *App) logReading(method string, argument []byte) {
 		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogReading(now, action, chart, detail) })
 	}
 	switch method {
-	case "chart":
+	case "chart", "flowsheet":
 		log(access.OpenedChart, patient(key()), "")
 	case "unit":
 		log(access.OpenedChart, unit(key()), "")
 	case "paper":
 		log(access.PrintedChart, patient(gjson.ParseBytes(argument).Str), "")
-	case "board", "units", "inbox", "find", "handover":
+	case "board", "units", "inbox", "find", "handover", "due", "overview":
 		log(access.ReadList, event.Entity{}, method)
 	case "rescue":
 		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogAccess(now, access.Exported, event.Entity{}, "rescue file") })

@@ -11,7 +11,7 @@ import (
 )
 
 // holderCalls are the screens' requests that show nobody else's records.
-var holderCalls = []string{"status", "servers", "lookAt", "checkpoints", "rescue", "handoverFile", "inbox", "dismiss"}
+var holderCalls = []string{"status", "servers", "lookAt", "checkpoints", "rescue", "handoverFile", "inbox", "dismiss", "wording", "isKitCode", "agreeToKit"}
 
 var errMayNotRead = phrase.Error("role.may_not_read")
 

@@ -49,6 +49,7 @@ func (c consent) addFolder(dir string) {
 	defer st.Close()
 	if keys := phone.KeysOf(st); keys != nil {
 		c.add(keys.Rescue...)
+		c.add(keys.Earlier...)
 	}
 }
 
@@ -80,8 +81,8 @@ func (c consent) open(file []byte) (bundle.Bundle, error) {
 
 // holderKeys is the keys that may open the copies on holders' phones. It takes the kit, or three phones, to find the right one.
 func (c consent) holderKeys() (keys []run.Key) {
-	if c.kit != nil {
-		keys = append(keys, c.kit.HolderKey())
+	for _, dealer := range c.kit.WithEarlier() {
+		keys = append(keys, dealer.HolderKey())
 	}
 	for public, shares := range c.shares {
 		if private := unlock.Combine(public, shares); private != nil {

@@ -11,13 +11,17 @@ import (
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/export"
 )
 
-// UnlockNotes copies an export or an archive, and adds the text and the key of each restricted note that a site's key opens.
+// UnlockNotes copies an export or an archive, and adds the text and the key of each restricted note that a kit opens.
 // It returns how many those were, and how many notes there were in all.
-func UnlockNotes(w io.Writer, from io.Reader, key trust.SharedKey) (opened, notes int, err error) {
+func UnlockNotes(w io.Writer, from io.Reader, kit *unlock.Dealer) (opened, notes int, err error) {
+	var keys []roster.NoteKey
+	for _, dealer := range kit.WithEarlier() {
+		keys = append(keys, roster.NoteKey{Key: dealer.NoteKey()})
+	}
 	out := bufio.NewWriter(w)
 	in := bufio.NewScanner(from)
 	in.Buffer(nil, 8*event.MaxLine) // an archive has each body as a string, with escapes
@@ -26,7 +30,7 @@ func UnlockNotes(w io.Writer, from io.Reader, key trust.SharedKey) (opened, note
 		if kind := gjson.GetBytes(line, "kind").Str; restricted.Is(kind) && !gjson.GetBytes(line, "opened").Exists() {
 			e := event.Event{Kind: kind, Body: []byte(gjson.GetBytes(line, "body").String())}
 			before := len(line)
-			if line = export.AddOpened(line, &e, []roster.NoteKey{{Key: key}}); len(line) > before {
+			if line = export.AddOpened(line, &e, keys); len(line) > before {
 				opened++
 			}
 			notes++

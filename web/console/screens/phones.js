@@ -100,7 +100,14 @@ async function revokeTicked() {
 export const phones = () => ({
   live(status) {
     const sorted = status.phones.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-    const rows = sorted.map((p) => [nameWithTick(p), p.ward, state(p), p.online ? "Now" : lastContact(p), changeRole(p), actions(p)]);
+    const rows = sorted.map((p) => [
+      nameWithTick(p),
+      p.ward,
+      state(p),
+      p.online ? "Now" : lastContact(p),
+      changeRole(p),
+      actions(p),
+    ]);
     const advice = h(
       "p",
       { class: "quiet" },
