@@ -16,8 +16,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/pion/transport/v5/udp"
-
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/rtc/direct"
 	"lifeboat/internal/host/transport"
@@ -30,14 +29,12 @@ func AnswerBrowsers(address *net.UDPAddr, seed [32]byte, serve func(transport.Ca
 	if err != nil {
 		return direct.Entry{}, nil, err
 	}
-	config := udp.ListenConfig{AcceptFilter: func(packet []byte) bool {
-		_, ok := credentialsIn(packet)
-		return ok
-	}}
-	listener, err := config.Listen("udp", address)
+	socket, err := net.ListenUDP("udp", address)
 	if err != nil {
 		return direct.Entry{}, nil, err
 	}
+	lan.Bind(socket)
+	listener := &callers{socket: socket}
 	ctx, cancel := context.WithCancel(context.Background())
 	answer := func(conn net.Conn, admit func()) {
 		// A failed handshake is not logged, since anyone on the network can cause one.
@@ -48,8 +45,9 @@ func AnswerBrowsers(address *net.UDPAddr, seed [32]byte, serve func(transport.Ca
 	entry := direct.Entry{Port: uint16(listener.Addr().(*net.UDPAddr).Port), Fingerprint: own.fingerprint}
 	return entry, func() {
 		cancel()
-		_ = listener.Close() // it only closes a socket
+		_ = listener.Close() // the socket is open, so this cannot fail
 		answering.Wait()
+		socket.Close()
 	}, nil
 }
 
