@@ -9,6 +9,7 @@ import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
+import { saveFile } from "../shell.js";
 import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
 import { reason, wardName } from "../words.js";
@@ -110,16 +111,6 @@ function addressScreen() {
   const form = h("form", { onsubmit }, label, h("button", { class: "primary wide" }, t("more.look")), outcome);
   const camera = scanner(input, look);
   return { title: t("more.address_title"), draw: () => [camera, form] };
-}
-
-/**
- * @param {string} name
- * @param {string} base64
- */
-function saveFile(name, base64) {
-  const text = atob(base64);
-  const bytes = new Uint8Array(text.length).map((_, i) => text.charCodeAt(i));
-  h("a", { href: URL.createObjectURL(new Blob([bytes])), download: name }).click();
 }
 
 /**
