@@ -111,11 +111,12 @@ func TestAPhonesLife(t *testing.T) {
 		phone.await(t, "link", "followed")
 	})
 
-	step("it scans, photographs, prints and saves a file", func(t *testing.T) {
+	step("it scans, photographs, prints, and opens and saves files", func(t *testing.T) {
 		phone.do("scan")
 		phone.await(t, "granted", "android.webkit.resource.VIDEO_CAPTURE")
-		phone.do("photograph", "print", "save red.handover aGFuZA== b3Zlcg==")
+		phone.do("photograph", "pick", "print", "save red.handover aGFuZA== b3Zlcg==")
 		phone.await(t, "photo", "wound")
+		phone.await(t, "picked", "referral")
 		phone.await(t, "printing", "Lifeboat")
 		phone.await(t, "toast", "saved")
 		if got := run(t, "cat", phone.path("red.handover")); got != "handover" {

@@ -57,6 +57,7 @@ public class Launcher implements Translator {
       method.setBody("return ($r) Calls.answer(\"" + type.getSimpleName() + "." + method.getName() + "\", " + self + ", $args);");
     }
     type.getClassFile().setAccessFlags(type.getClassFile().getAccessFlags() & ~Modifier.ABSTRACT);
+    type.getClassFile().removeAttribute("InnerClasses"); // where a nested class is called abstract again
   }
 
   private static void addEmptyConstructor(CtClass type) throws NotFoundException, CannotCompileException {

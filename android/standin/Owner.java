@@ -39,6 +39,7 @@ public class Owner {
       case "follow" -> Screens.follow(words.get(1));
       case "scan" -> Screens.scan();
       case "photograph" -> Screens.photograph();
+      case "pick" -> Screens.pick();
       case "print" -> Screens.print();
       case "save" -> Screens.save(words.get(1), words.subList(2, words.size()));
       default -> throw new AssertionError("nobody can " + words);

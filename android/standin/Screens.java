@@ -45,6 +45,7 @@ class Screens extends Calls {
     gives("ContextWrapper.checkSelfPermission", (self, args) -> 0);
     does("PermissionRequest.grant", (self, args) -> show("granted", String.join(",", (String[]) args[0])));
     does("Activity.startActivityForResult", (self, args) -> Services.post(0, () -> runOtherApp((Intent) args[0], (int) args[1])));
+    gives("WebChromeClient$FileChooserParams.isCaptureEnabled", (self, args) -> value(self));
     gives("Uri.parse", (self, args) -> make(Uri.class, args[0]));
     gives("Base64.decode", (self, args) -> Base64.getDecoder().decode((String) args[0]));
     gives("ContentProvider.getContext", (self, args) -> activity);
@@ -73,8 +74,13 @@ class Screens extends Calls {
     chrome.onPermissionRequest(make(PermissionRequest.class, null));
   }
 
-  static void photograph() {
-    chrome.onShowFileChooser(null, chosen -> Services.post(0, () -> show("photo", Files.readString(value(photos().openFile(chosen[0], "r"))))), null);
+  static void photograph() throws Exception {
+    chrome.onShowFileChooser(null, chosen -> Services.post(0, () -> show("photo", Files.readString(value(photos().openFile(chosen[0], "r"))))),
+        make(WebChromeClient.FileChooserParams.class, true));
+  }
+
+  static void pick() throws Exception {
+    chrome.onShowFileChooser(null, chosen -> show("picked", value(chosen[0])), make(WebChromeClient.FileChooserParams.class, false));
   }
 
   static void print() throws Exception {
@@ -93,7 +99,7 @@ class Screens extends Calls {
     if (intent.getAction().equals(MediaStore.ACTION_IMAGE_CAPTURE)) {
       Files.writeString(value(photos().openFile((Uri) of(intent).get(MediaStore.EXTRA_OUTPUT), "w")), "wound");
     }
-    Intent result = new Intent().setData(make(Uri.class, of(intent).get(Intent.EXTRA_TITLE)));
+    Intent result = new Intent().setData(make(Uri.class, of(intent).getOrDefault(Intent.EXTRA_TITLE, "referral")));
     invoke(activity, "onActivityResult", request, Activity.RESULT_OK, result);
     invoke(activity, "onResume");
   }

@@ -3,6 +3,7 @@ package org.lifeboat.app;
 import android.app.Activity;
 import android.content.ActivityNotFoundException;
 import android.content.Intent;
+import android.net.Uri;
 import android.os.Bundle;
 import android.view.View;
 import android.view.WindowManager;
@@ -21,8 +22,9 @@ public final class MainActivity extends Activity {
   static final int EXEMPTION = 2;
   static final int CAMERA = 3;
   static final int SAVE = 4;
+  static final int OPEN = 5;
 
-  private Camera camera;
+  private PageInputs inputs;
   private PageBridge bridge;
   private TextView notice;
   private WebView web;
@@ -40,7 +42,7 @@ public final class MainActivity extends Activity {
     super.onCreate(saved);
     getWindow().addFlags(WindowManager.LayoutParams.FLAG_SECURE); // or the list of recent apps would keep a picture of a chart
     setContentView(R.layout.main);
-    camera = new Camera(this);
+    inputs = new PageInputs(this);
     notice = (TextView) findViewById(R.id.notice);
     web = (WebView) findViewById(R.id.web);
     bridge = new PageBridge(this, web);
@@ -50,7 +52,7 @@ public final class MainActivity extends Activity {
     settings.setAllowFileAccess(false);
     settings.setMediaPlaybackRequiresUserGesture(false); // for the scanner's view and the alarm's sound
     web.setWebViewClient(new Navigation());
-    web.setWebChromeClient(camera);
+    web.setWebChromeClient(inputs);
     web.addJavascriptInterface(bridge, "lifeboatShell");
     EngineState.observer = showState;
     requestPermissions(new String[] {"android.permission.POST_NOTIFICATIONS"}, NOTIFICATIONS);
@@ -130,16 +132,19 @@ public final class MainActivity extends Activity {
     if (request == NOTIFICATIONS) {
       askForExemption(notice);
     } else if (request == CAMERA) {
-      camera.onPermissionAnswered();
+      inputs.onPermissionAnswered();
     }
   }
 
   @Override
   protected void onActivityResult(int request, int result, Intent data) {
+    Uri picked = result == RESULT_OK && data != null ? data.getData() : null;
     if (request == CAMERA) {
-      camera.onPhoto(result == RESULT_OK);
+      inputs.onPhoto(result == RESULT_OK);
     } else if (request == SAVE) {
-      bridge.onPlaceChosen(result == RESULT_OK && data != null ? data.getData() : null);
+      bridge.onPlaceChosen(picked);
+    } else if (request == OPEN) {
+      inputs.onDocument(picked);
     }
   }
 

@@ -12,8 +12,8 @@ import android.webkit.ValueCallback;
 import android.webkit.WebChromeClient;
 import android.webkit.WebView;
 
-/** Gives the screens the camera: its live view for the scanner, and the phone's camera app for a photo. */
-final class Camera extends WebChromeClient {
+/** Gives the page what it asks for: the camera's live view for the scanner, a photo from the camera app, or a file. */
+final class PageInputs extends WebChromeClient {
   /** The page reads a photo as soon as it is given one. After this long the unencrypted file is deleted. */
   private static final long KEEP_PHOTO_MS = 60 * 1000;
 
@@ -21,6 +21,7 @@ final class Camera extends WebChromeClient {
   private final MainActivity activity;
   private PermissionRequest scanner; // waits for the permission, or is null
   private ValueCallback<Uri[]> photo; // waits for the permission and then the photo, or is null
+  private ValueCallback<Uri[]> document; // waits for the file picker, or is null
 
   private final Runnable deletePhoto = new Runnable() {
     @Override
@@ -29,7 +30,7 @@ final class Camera extends WebChromeClient {
     }
   };
 
-  Camera(MainActivity activity) {
+  PageInputs(MainActivity activity) {
     this.activity = activity;
     deletePhoto.run();
   }
@@ -42,6 +43,11 @@ final class Camera extends WebChromeClient {
 
   @Override
   public boolean onShowFileChooser(WebView view, ValueCallback<Uri[]> chosen, FileChooserParams params) {
+    if (!params.isCaptureEnabled()) {
+      document = chosen;
+      activity.launch(new Intent(Intent.ACTION_OPEN_DOCUMENT).addCategory(Intent.CATEGORY_OPENABLE).setType("*/*"), MainActivity.OPEN);
+      return true;
+    }
     main.removeCallbacks(deletePhoto);
     deletePhoto.run(); // so that the last patient's photo cannot be taken for this one
     photo = chosen;
@@ -67,6 +73,14 @@ final class Camera extends WebChromeClient {
       activity.launch(new Intent(MediaStore.ACTION_IMAGE_CAPTURE).putExtra(MediaStore.EXTRA_OUTPUT, PhotoProvider.URI), MainActivity.CAMERA);
     } else if (photo != null) {
       onPhoto(false);
+    }
+  }
+
+  /** Takes the file that was picked, or null. */
+  void onDocument(Uri picked) {
+    if (document != null) {
+      document.onReceiveValue(picked == null ? null : new Uri[] {picked});
+      document = null;
     }
   }
 
