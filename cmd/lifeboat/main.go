@@ -54,6 +54,8 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newHealthCommand(),
 		newMissingCommand(),
+		newReferCommand(),
+		newAdmitCommand(),
 		newExportCommand(),
 		newAccessCommand(),
 		newNotesCommand(),

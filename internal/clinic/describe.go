@@ -19,15 +19,17 @@ var wordings = map[string]record.Describer{
 	record.KindRegister: func(r *record.Record) phrase.Phrase {
 		return phrase.Join(phrase.Colon, phrase.Say("register.title"), identity.Particulars(r))
 	},
-	record.KindFiling:      describeFiling,
-	record.KindTask:        tasks.Describe,
-	record.KindSplit:       describeSplit,
-	record.KindVitals:      describeVitals,
-	record.KindOrder:       drugs.DescribeOrder,
-	record.KindDose:        drugs.DescribeDose,
-	record.KindSurgery:     describeSurgery,
-	record.KindAllergy:     drugs.DescribeAllergy,
-	record.KindTransfusion: blood.Describe,
+	record.KindFiling:           describeFiling,
+	record.KindTask:             tasks.Describe,
+	record.KindReferral:         describeReferral,
+	record.KindReferralReceived: describeReceived,
+	record.KindSplit:            describeSplit,
+	record.KindVitals:           describeVitals,
+	record.KindOrder:            drugs.DescribeOrder,
+	record.KindDose:             drugs.DescribeDose,
+	record.KindSurgery:          describeSurgery,
+	record.KindAllergy:          drugs.DescribeAllergy,
+	record.KindTransfusion:      blood.Describe,
 	flowsheet.KindFluids:   flowsheet.DescribeFluids,
 	flowsheet.KindLabs:     flowsheet.DescribeLabs,
 	record.KindTriage: func(r *record.Record) phrase.Phrase {
@@ -47,7 +49,7 @@ var wordings = map[string]record.Describer{
 	record.KindBloodDiscard:  blood.Describe,
 	record.KindCorrection:    func(r *record.Record) phrase.Phrase { return withReason(phrase.Say("record.correction"), r) },
 	record.KindAcknowledge: func(r *record.Record) phrase.Phrase {
-		return cmp.Or(phrase.Label("record.decided", r.Field("decision")), phrase.Say("record.acknowledged"))
+		return cmp.Or(phrase.Label("record.decided", r.Field("decision")), phrase.Label("referral.declined", r.Field("declined")), phrase.Say("record.acknowledged"))
 	},
 	record.KindMerge: func(r *record.Record) phrase.Phrase {
 		from, into := r.Merged()
@@ -57,7 +59,9 @@ var wordings = map[string]record.Describer{
 
 // Describe puts the record in one line of plain text.
 func Describe(r *record.Record) (line phrase.Phrase) {
-	r.Closely(func() { line = describe(r) })
+	r.Closely(func() {
+		line = phrase.Join(" ", describe(cmp.Or(r.Referred(), r)), phrase.Bracketed(phrase.Label("referral.elsewhere", r.Field(record.FieldOriginSite))))
+	})
 	return line
 }
 

@@ -230,6 +230,8 @@ export interface Chart extends Page, Summary {
   surgeries: Line[];
   /** Soonest first. */
   tasks: Task[];
+  /** The referral that the patient came with, and those of its orders that nobody here has decided about. */
+  received?: { text: string; complete: boolean; offers: Offer[] };
   /** The interval that was given with the last vital signs, in minutes. */
   repeat_min?: number;
   report_items?: string[];
@@ -256,6 +258,12 @@ export type DueRow = Task & {
   patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "place" | "home" | "claimed" | "claimed_beds">;
 };
 
+export type Offer = { origin: string; text: string; body: Body };
+/** What a referral says of itself. */
+export type Cover = { wristband: string; name: string; made: number; complete: boolean };
+/** Its file is in base 64. */
+export type ReferralToAdmit = { file: string; code: string; carer: string };
+
 export type Photo = { picture: string; text: string; at: number };
 export type Dated = { at: number; text: string; by: string };
 export type Course = { doses: number; first: number; last: Dated };
@@ -270,6 +278,8 @@ export interface Paper extends Chart {
   courses: Course[];
   notes: Dated[];
   earlier_notes: number;
+  /** The fields of this stay's last referral. */
+  letter: Record<string, string>;
   unsaved: number;
 }
 
@@ -378,6 +388,10 @@ export interface Calls {
   bearsOnFlag(draft: { key: string; body: Body }): boolean;
   handover(): Chart[];
   paper(key: string): Paper;
+  refer(asked: { key: string; site: string; carer: string }): Cover & { text: string; file: string; code: string };
+  readReferral(asked: ReferralToAdmit): { cover: Cover; text: string; patient: string; new: number };
+  /** Gives the patient's wristband here. */
+  admit(asked: ReferralToAdmit): string;
   /** Gives a JPEG in base 64, or else why not. */
   picture(which: { key: string; pressed: boolean }): { jpeg?: string; lacks?: string };
   units(): Unit[];

@@ -26,11 +26,13 @@ export const longPatience = 600_000;
  * @param {string} path Under /api/v1/.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @param {number} [patience] In milliseconds.
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<unknown>}
  */
-export async function call(method, path, body, patience = usualPatience) {
+export async function call(method, path, body, patience = usualPatience, headers = {}) {
   const request = {
     method,
+    headers,
     body: body instanceof Blob ? body : JSON.stringify(body),
     signal: AbortSignal.timeout(patience),
   };

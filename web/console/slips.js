@@ -1,6 +1,9 @@
 // The slips that this tab has made. The server keeps no link, so they are kept here, for as long as the tab is open
 // and signed in, and only until each is used or cancelled.
+import { setPageDirection } from "../common/bidi.js";
 import { h } from "../common/dom.js";
+import { language, t, useLanguage } from "../common/messages.js";
+import { call } from "./api.js";
 import { qr } from "./ui.js";
 /** @import { Addresses, Link } from "./types.js" */
 
@@ -43,54 +46,57 @@ export const noteStates = (asked, states) =>
 export const forgetSlips = () => sessionStorage.removeItem(key);
 
 /**
+ * Has slips drawn in a language, with the site's own corrections. The rest of the console stays in English.
+ * @param {string} tag
+ */
+export async function wordSlipsIn(tag) {
+  await useLanguage(tag, /** @type {Record<string, string>} */ (await call("GET", `languages/${tag}`)));
+  document.documentElement.lang = "en";
+  setPageDirection("ltr");
+}
+
+/**
  * Draws a slip for paper.
  * @param {Slip} slip
  * @param {Addresses} addresses
  * @param {string} site
  */
 export function drawSlip({ name, ward, join }, { server, authority, android }, site) {
+  /** @type {(name: string, values?: Record<string, string>) => (Node | string)[]} */
+  const way = (name, values) => [h("b", {}, t(`slip.${name}_title`)), " ", t(`slip.${name}`, values)];
+  const buttons = { join: t("join.join"), scan: t("scan.start") };
   const steps = [
-    [
-      "Join the clinic's Wi-Fi. If the phone says that it has no internet, choose to ",
-      h("b", {}, "stay connected"),
-      ", or it will leave. Scan code A, go past the warning, and save the certificate.",
-    ],
-    [
-      h("b", {}, "Android: "),
-      "in Settings, search for CA certificate, and install the file. Scan code B, tap Join, then Install app in the browser's menu. If a code does not open, turn mobile data off.",
-    ],
-    [
-      h("b", {}, "iPhone: "),
-      `in Settings, install the downloaded profile, then switch it on in General, About, Certificate Trust Settings. Open ${server.url} in Safari, tap Share, then Add to Home Screen. Open the app from the home screen, tap Scan the code, and scan code B.`,
-    ],
+    t("slip.wifi"),
+    way("android", { join: buttons.join }),
+    way("iphone", { address: server.url, scan: buttons.scan }),
     android && [
-      h("b", {}, "Or the Android app (a preview), with no certificate: "),
-      "scan code C, go past the warning, and install the file. Open Lifeboat, tap Scan the code, and scan code B. ",
-      h("small", {}, `The file's SHA-256 is ${android.sha256.replace(/.{8}\B/g, "$& ")}.`),
+      ...way("app", { scan: buttons.scan }),
+      " ",
+      h("small", {}, t("slip.hash", { hash: android.sha256.replace(/.{8}\B/g, "$& ") })),
     ],
-    ["If the browser still warns, check the phone's date. Code B works once. Destroy this slip afterwards."],
+    t("slip.last"),
   ];
   return (
     join &&
     h(
       "article",
-      { class: "slip" },
+      { class: "slip", lang: language(), dir: t("language.direction") },
       h(
         "div",
         {},
-        h("figure", {}, qr(authority, "small"), h("figcaption", {}, "A: certificate")),
+        h("figure", {}, qr(authority, "small"), h("figcaption", {}, t("slip.code_a"))),
         android &&
           h(
             "figure",
             {},
             qr(android.download, "small"),
-            h("figcaption", {}, "C: ", h("a", { href: android.download.url }, "Android app")),
+            h("figcaption", {}, h("a", { href: android.download.url }, t("slip.code_c"))),
           ),
       ),
       h(
         "div",
         {},
-        h("h2", {}, h("bdi", {}, name), ward && `, ward ${ward}`),
+        h("h2", {}, ward ? t("slip.phone", { name, ward }) : name),
         h("p", {}, site),
         h(
           "ul",
@@ -98,7 +104,7 @@ export function drawSlip({ name, ward, join }, { server, authority, android }, s
           steps.map((step) => step && h("li", {}, step)),
         ),
       ),
-      h("figure", {}, qr(join), h("figcaption", {}, "B: ", h("a", { href: join.url }, "join"))),
+      h("figure", {}, qr(join), h("figcaption", {}, h("a", { href: join.url }, t("slip.code_b")))),
     )
   );
 }

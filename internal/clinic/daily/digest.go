@@ -90,14 +90,13 @@ func Digest(c clinic.Case, cut bool) Patient {
 
 func (p *Patient) addStay(c clinic.Case, stay *stays.Stay) {
 	ticks := stay.Ticked()
-	returned := stay.Arrival != c.Stays[0].Arrival
-	if returned || slices.ContainsFunc(stay.Landmarks, func(r *record.Record) bool { return r.Kind == record.KindRegister }) {
-		p.add(stay.Arrival, fact{source: Arrival, with: codesOf(ticks)})
+	if arrival, registered := arrivalOf(c, stay); registered {
+		p.add(arrival, fact{source: Arrival, with: codesOf(ticks)})
 		if len(c.Rivals) > 0 {
-			p.doubt(stay.Arrival, sharedBand)
+			p.doubt(arrival, sharedBand)
 		}
-	} else {
-		p.doubt(stay.Arrival, unregistered)
+	} else if arrival != nil {
+		p.doubt(arrival, unregistered)
 	}
 	p.addDoubts(stay)
 	p.addTicks(ticks)
@@ -109,6 +108,20 @@ func (p *Patient) addStay(c clinic.Case, stay *stays.Stay) {
 		p.add(r, fact{source: Admission})
 		p.add(r, fact{source: Bed, until: left})
 	}
+}
+
+// arrivalOf gives the record that dates a stay's arrival, and whether the patient was registered. A referral's file may come
+// without its patient, so such a stay goes by what this site has itself recorded, and has no arrival until then.
+func arrivalOf(c clinic.Case, stay *stays.Stay) (arrival *record.Record, registered bool) {
+	if stay.Arrival.Origin() == "" {
+		return stay.Arrival, stay.Arrival != c.Stays[0].Arrival || len(stay.Landmarks.Of(record.KindRegister)) > 0
+	}
+	for _, r := range slices.Concat(stay.Landmarks.Of(record.KindRegister), stay.Landmarks) {
+		if r.Origin() == "" {
+			return r, r.Kind == record.KindRegister
+		}
+	}
+	return nil, false
 }
 
 // addDoubts lists the records that leave a stay's bounds in doubt, and of those only the first of each day.

@@ -49,8 +49,8 @@ func ReadAllergy(r *record.Record) Allergy {
 // IsDenial reports whether the record says that there is no allergy, as NKDA does. One that gives a reaction does not.
 func (a Allergy) IsDenial() bool { return a.Reaction == "" && isAmong(denials, a.Substance) }
 
-// statements gives what an allergy's record, or a registration, says of allergies. Denials are among them.
-func statements(r *record.Record) (found []Allergy) {
+// Statements gives what an allergy's record, or a registration, says of allergies. Denials are among them.
+func Statements(r *record.Record) (found []Allergy) {
 	if r.Kind == record.KindAllergy && !isWithdrawn(r) {
 		return []Allergy{ReadAllergy(r)}
 	}
@@ -68,7 +68,7 @@ func statements(r *record.Record) (found []Allergy) {
 func Allergies(records ...*record.Record) []Allergy {
 	all := []Allergy{}
 	for _, r := range records {
-		all = append(all, statements(r)...)
+		all = append(all, Statements(r)...)
 	}
 	return slices.DeleteFunc(all, Allergy.IsDenial)
 }

@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/phrase"
 )
 
 // A Chart is what the drug list needs to know of one patient.
@@ -93,7 +92,7 @@ func byWriting(a, b *record.Record) int {
 
 func (l *List) readAllergies() {
 	for _, r := range slices.SortedFunc(slices.Values(l.chart.History.Of(record.KindAllergy, record.KindRegister)), byWriting) {
-		for _, a := range statements(r) {
+		for _, a := range Statements(r) {
 			if a.IsDenial() {
 				l.denied = true
 			} else {
@@ -107,10 +106,7 @@ func (l *List) newOrder(r *record.Record) *order {
 	o := &order{record: r}
 	r.Closely(func() { o.Prescription = ReadOrder(r) })
 	o.name = l.table.drug(o.Drug)
-	o.Text, o.Unchecked, o.drugKey = o.inWords(), !o.name.listed, o.name.key
-	if o.Shape == Once {
-		o.Text += " " + phrase.Say("order.once")
-	}
+	o.Text, o.Unchecked, o.drugKey = o.Summary(), !o.name.listed, o.name.key
 	o.Due, o.DueState = 1, DueNo
 	o.earliest = min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, r.At()))
 	return o

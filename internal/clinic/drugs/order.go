@@ -200,6 +200,11 @@ func saysAsNeeded(text string) bool {
 	return strings.Contains(text, "prn") || strings.Contains(text, "p.r.n") || strings.Contains(text, "as needed") || strings.Contains(text, "as required")
 }
 
+// Summary puts the prescription in words, without its dates.
+func (p Prescription) Summary() phrase.Phrase {
+	return phrase.Join(" ", p.inWords(), phrase.When(p.Shape == Once, phrase.Say("order.once")))
+}
+
 // inWords gives words such as "morphine 5 mg IV as needed for pain, at least 4 h apart, at most 30 mg in 24 h".
 func (p *Prescription) inWords() phrase.Phrase {
 	dosing := phrase.Join(" ", p.Drug, p.Dose, phrase.Term("route", p.Route), phrase.When(p.Rate != p.Dose, phrase.Label("order.rate", p.Rate)),

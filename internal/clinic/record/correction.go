@@ -45,5 +45,6 @@ func (h History) Struck() map[event.ID]bool {
 			ready = append(ready, target)
 		}
 	}
+	h.markRepeats(struck)
 	return struck
 }

@@ -30,6 +30,10 @@ const (
 	KindAcknowledge    = "acknowledge"
 	KindFiling         = "filing"
 	KindTask           = "task"
+
+	KindReferral         = "referral"          // sends the patient to another site
+	KindReferralReceived = "referral_received" // is the cover of a referral that was taken in
+	KindReferred         = "referred"          // holds one of that site's records, and counts for nothing here
 )
 
 // EssentialKinds are the kinds that a rebuild fetches first, and that phones keep longest.

@@ -68,6 +68,11 @@ func NewRecord(e *event.Entry) *Record {
 	return &r
 }
 
+// Draft reads a body that is not stored, or not yet, as a record.
+func Draft(kind string, body []byte, entities ...event.Entity) *Record {
+	return NewRecord(&event.Entry{Event: event.Event{Kind: kind, Body: body, Entities: entities}})
+}
+
 // RecordOf is NewRecord, for a caller that allocates many records at once.
 func RecordOf(e *event.Entry) Record {
 	return Record{

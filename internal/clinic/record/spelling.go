@@ -61,6 +61,7 @@ var (
 		KindRegister, KindTriage, KindAllergy, KindVitals, KindOrder, KindDose, KindSurgery, KindNote, KindMove,
 		KindDischarge, KindMerge, KindSplit, KindTransfusion, KindBloodReceive, KindBloodHandover, KindBloodReturn,
 		KindBloodDiscard, KindCorrection, KindAcknowledge, KindFiling, KindTask, KindRestrictedNote,
+		KindReferral, KindReferralReceived,
 	)
 )
 

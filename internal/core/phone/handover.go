@@ -13,6 +13,11 @@ func (p *Phone) SignHandover(message []byte) trust.Signature {
 	return p.id.Secret.Sign(trust.ForHandover, message)
 }
 
+// SignReferral vouches for a patient's record that goes to another site.
+func (p *Phone) SignReferral(message []byte) trust.Signature {
+	return p.id.Secret.Sign(trust.ForReferral, message)
+}
+
 // UnreadableWrites counts those of the outbox that the disk cannot give.
 func (p *Phone) UnreadableWrites() int { return p.outbox.unreadable() }
 

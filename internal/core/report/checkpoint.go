@@ -20,6 +20,16 @@ func (s *Snapshot) SignArchive(summary event.Hash) (trust.Cert, trust.Signature)
 	return s.signer.Cert, s.signer.Secret.Sign(trust.ForArchive, summary[:])
 }
 
+// Signer says which site and which server the snapshot's signatures are from.
+func (s *Snapshot) Signer() (siteName string, site trust.Key, server trust.Cert) {
+	return s.signer.SiteName, s.signer.Site, s.signer.Cert
+}
+
+// SignReferral vouches for a patient's record that goes to another site.
+func (s *Snapshot) SignReferral(message []byte) trust.Signature {
+	return s.signer.Secret.Sign(trust.ForReferral, message)
+}
+
 // Authors names the site's phones.
 func (s *Snapshot) Authors() map[event.PhoneID]string {
 	names := map[event.PhoneID]string{}

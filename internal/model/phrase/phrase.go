@@ -153,3 +153,6 @@ func OfError(err error) Phrase {
 	}
 	return Plain(err.Error())
 }
+
+// IsRefusal reports whether an error was made by Error.
+func IsRefusal(err error) bool { return errors.As(err, new(refusal)) }

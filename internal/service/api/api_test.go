@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/token"
 )
@@ -198,6 +199,7 @@ func TestTimelineLinesAreWhatTheirTypeEncodes(t *testing.T) {
 	story.Write(3, "P", "vitals", "")
 	site := clinic.Site{Read: story.Read, Author: story.Author}
 	for _, r := range site.Describe(must(site.Timeline(clinictest.Entity("P")))) {
+		english.Fill(r)
 		var got, want any
 		check(errors.Join(json.Unmarshal(appendLine(nil, r, r.Author), &got), json.Unmarshal(must(json.Marshal(r)), &want)))
 		if !reflect.DeepEqual(got, want) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"lifeboat/internal/core/server"
@@ -37,4 +38,22 @@ func (a *api) setLanguage(w http.ResponseWriter, r *http.Request) error {
 		return reply.With(http.StatusBadRequest, err)
 	}
 	return a.act(w, r, control.Translation{Tag: tag, Messages: own}.Apply)
+}
+
+// listLanguages gives each language's own name for itself, by its tag, with those that the site has added.
+func (a *api) listLanguages(w http.ResponseWriter, r *http.Request) error {
+	const nameKey = "language.name"
+	names := map[string]string{}
+	for _, tag := range languages.Tags() {
+		names[tag] = languages.Builtin(tag).Format(nameKey, nil)
+	}
+	err := a.do(r.Context(), func(s *server.Server) {
+		for tag, own := range wording.Settings(s.Roster().Setting).Languages() {
+			names[tag] = cmp.Or(own[nameKey], names[tag], tag)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, names)
 }

@@ -393,6 +393,53 @@ paths:
                         problem: { type: string }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /referrals:
+    post:
+      operationId: refer
+      summary: Make one patient's encrypted and signed record, for another site
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/ReferralLetter"
+                - { type: object, required: [patient], properties: { patient: { type: string } } }
+      responses:
+        "200":
+          description: The file, and the code that opens it. Send the two by different ways.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/ReferralCover"
+                  - type: object
+                    required: [text, file, code]
+                    properties: { text: { type: string }, file: { type: string, format: byte }, code: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /admissions:
+    post:
+      operationId: admit
+      summary: Take in another site's referral. Sending it again writes nothing twice.
+      x-role: write
+      parameters:
+        - { name: Referral-Code, in: header, required: true, schema: { type: string } }
+        - { name: ward, in: query, description: The ward whose board is to have the patient., schema: { type: string } }
+        - { name: dry_run, in: query, description: "Say what the file holds, and write nothing.", schema: { type: boolean } }
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: What was taken in
+          content: { application/json: { schema: { $ref: "#/components/schemas/Admission" } } }
+        "202":
+          description: The same, but some of the records are not yet safe. Keep the file and its code.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Admission" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /patient-lists:
     post:
       operationId: importPatients
@@ -503,6 +550,17 @@ paths:
       responses:
         "204": { $ref: "#/components/responses/Done" }
         "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /languages:
+    get:
+      operationId: listLanguages
+      summary: The languages that staff can choose
+      x-role: read
+      responses:
+        "200":
+          description: Each one's own name for itself, by its tag
+          content: { application/json: { schema: { type: object, additionalProperties: { type: string } } } }
         default: { $ref: "#/components/responses/Refusal" }
 
   /languages/{tag}:
@@ -1476,6 +1534,42 @@ components:
                 record: { type: string }
                 at: { type: integer, format: int64 }
 
+    ReferralLetter:
+      type: object
+      properties:
+        to: { type: string }
+        reason: { type: string }
+        transport: { type: string, description: What the patient needs on the way. }
+        contact: { type: string, description: At the sending site. }
+        contact_there: { type: string }
+        sender: { type: string }
+    ReferralCover:
+      allOf:
+        - $ref: "#/components/schemas/ReferralLetter"
+        - type: object
+          required: [wristband, name, from, made, fingerprint, certified, complete]
+          properties:
+            wristband: { type: string }
+            name: { type: string }
+            from: { type: string, description: The sending site's name. }
+            phone: { type: string, description: "The phone that made the file, if no server did." }
+            made: { type: integer, format: int64 }
+            fingerprint: { type: string, description: "Of the site's key if certified, and otherwise of the phone's." }
+            certified: { type: boolean, description: A server of the sending site signed it. }
+            complete: { type: boolean }
+            lacks: { type: array, items: { type: string, enum: [records, unsorted, attachments] } }
+            orders: { type: array, description: The orders that were open at the sender., items: { type: object, additionalProperties: true } }
+    Admission:
+      type: object
+      required: [cover, text, offers, patient, records, new, unsafe]
+      properties:
+        cover: { $ref: "#/components/schemas/ReferralCover" }
+        text: { type: string, description: The cover in words. }
+        offers: { type: array, description: Its orders in words. None is open until staff continue it., items: { type: string } }
+        patient: { type: string, description: "The wristband here, which is new if somebody else has the sender's." }
+        records: { type: integer }
+        new: { type: integer, description: How many of the records this site did not have. }
+        unsafe: { type: integer }
     PatientList:
       type: object
       required: [columns, notes, patients, unsafe]

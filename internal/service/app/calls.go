@@ -19,6 +19,10 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.Write)
 	case "openNote":
 		return call(argument, a.openNote)
+	case "readReferral":
+		return call(argument, checked(a, (*check).readReferral))
+	case "admit":
+		return call(argument, a.admit)
 	case "checkStatement":
 		return call(argument, a.checkStatement)
 	case "slipAddress":
@@ -87,6 +91,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.flowsheet))
 	case "bearsOnFlag":
 		return call(argument, sure(a.bearsOnFlag))
+	case "refer":
+		return call(argument, a.refer)
 	case "paper":
 		return call(argument, sure(a.paper))
 	case "picture":

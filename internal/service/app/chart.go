@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/service/referral"
 )
 
 // A Query names a chart, and how many of its latest records to give.
@@ -34,6 +35,8 @@ type Chart struct {
 	Page
 	Photos []Photo      `json:"photos"`
 	Tasks  []tasks.Task `json:"tasks"`
+	// Received is the referral that the patient came with.
+	Received *referral.Received `json:"received,omitempty"`
 	// RepeatMin is the interval that was given with the last vital signs, in minutes.
 	RepeatMin float64 `json:"repeat_min,omitempty"`
 	// Unheard is the phones that may have given a dose unseen, while there is a hub and no server.
@@ -60,7 +63,7 @@ func (a *App) chart(q Query) Chart {
 }
 
 func (a *App) trim(p clinic.Patient, lines int) Chart {
-	taken := photos(p.Timeline)
+	taken, received := photos(p.Timeline), referral.ReceivedBy(&p)
 	page := a.page(p.Chains, &p.Timeline, lines)
 	if p.Records == 0 && page.Complete {
 		page.Lacks = phrase.Say("lacks.noRecord")
@@ -73,7 +76,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
-	chart := Chart{Patient: p, Page: page, Photos: taken, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.Every.Minutes()}
+	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.Every.Minutes()}
 	if engine := a.host.Status(); !serving(engine) {
 		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard
 	}

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/service/referral"
 )
 
 // notesOnPaper is how many of the latest notes leave with a patient.
@@ -18,13 +19,14 @@ const notesOnPaper = 5
 // A Paper is the summary that leaves with a patient. It is made from what this phone has, so it needs no server.
 type Paper struct {
 	Chart
-	Arrived      int64    `json:"arrived,omitempty"`   // at the start of the latest stay
-	Discharge    *Dated   `json:"discharge,omitempty"` // at its end
-	Operations   []Dated  `json:"operations"`
-	Blood        []Dated  `json:"blood"`
-	Courses      []Course `json:"courses"`
-	Notes        []Dated  `json:"notes"`
-	EarlierNotes int      `json:"earlier_notes"`
+	Arrived      int64           `json:"arrived,omitempty"`   // at the start of the latest stay
+	Discharge    *Dated          `json:"discharge,omitempty"` // at its end
+	Operations   []Dated         `json:"operations"`
+	Blood        []Dated         `json:"blood"`
+	Courses      []Course        `json:"courses"`
+	Notes        []Dated         `json:"notes"`
+	EarlierNotes int             `json:"earlier_notes"`
+	Letter       referral.Letter `json:"letter"`
 	// Unsaved is how many of this phone's records on the chart are not yet on three phones.
 	Unsaved int `json:"unsaved"`
 }
@@ -53,6 +55,7 @@ func (a *App) paper(key string) Paper {
 		}
 		return lines
 	}
+	paper.Letter = referral.LetterOf(patient)
 	paper.Arrived = patient.LastStay.Arrived
 	if discharge := patient.LastStay.Discharge; discharge != nil {
 		paper.Discharge = &dated(discharge)[0]

@@ -21,7 +21,19 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	if err != nil {
 		return event.ID{}, err
 	}
-	host, written, err := a.submit(w)
+	return a.record(func() ([]event.Event, error) {
+		arrival, err := a.nameStay(&w)
+		if err != nil {
+			return nil, err
+		}
+		own, err := a.submitOne(w)
+		return append(arrival, own), err
+	})
+}
+
+// record has write give the engine some events, with the app to itself. Once they are on the disk it files them, and gives the last one's id.
+func (a *App) record(write func() ([]event.Event, error)) (last event.ID, _ error) {
+	host, written, err := a.submit(write)
 	if err != nil {
 		return event.ID{}, err
 	}
@@ -31,7 +43,7 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, e := range written {
-		if e.Entities != nil {
+		if last = e.ID; e.Entities != nil {
 			a.saving.abandon() // it began without knowing that these charts are needed
 			a.files().FileWrite(e, now())
 			a.saving.written = append(a.saving.written, e.Entities...)
@@ -39,7 +51,7 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	}
 	a.pace.synced = time.Time{} // at once, but behind the answer
 	a.version++
-	return written[len(written)-1].ID, nil
+	return last, nil
 }
 
 // basis is what the author of a write could have read of its charts.
@@ -69,19 +81,15 @@ func (a *App) basis(w event.Write) event.Basis {
 	return basis
 }
 
-// submit gives the events that a write became: the arrival that it begins, if any, and then its own.
-func (a *App) submit(w event.Write) (*phonehost.Host, []event.Event, error) {
+// submit calls write under the app's lock, and gives the engine that it wrote to.
+func (a *App) submit(write func() ([]event.Event, error)) (*phonehost.Host, []event.Event, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.host == nil {
 		return nil, nil, errNotJoined
 	}
-	written, err := a.nameStay(&w)
-	if err != nil {
-		return nil, nil, err
-	}
-	own, err := a.submitOne(w)
-	return a.host, append(written, own), err
+	written, err := write()
+	return a.host, written, err
 }
 
 // submitOne gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.

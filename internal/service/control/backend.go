@@ -78,6 +78,8 @@ func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
 	rejectedCommand.handle(mux, h.rejected)
 	heldActsCommand.handle(mux, h.heldActs)
 	dismissCommand.handle(mux, h.dismiss)
+	referCommand.handle(mux, h.refer)
+	admitCommand.handle(mux, h.admit)
 	patientListCommand.handle(mux, h.importPatients)
 	mux.HandleFunc("POST "+reportPath, h.report)
 	mux.HandleFunc("POST "+missingPath, h.missing)

@@ -56,7 +56,7 @@ type Result struct {
 // Import registers the patients of a list who are new to the site. A record's id comes from its contents alone, so
 // a row is one event however often it is brought in, even by servers that know nothing of each other.
 func Import(ctx context.Context, backend cases.Backend, request Request) (result Result, err error) {
-	view, err := lookAfterRebuild(ctx, backend, min(request.Patience, longestRebuildWait))
+	view, err := LookAfterRebuild(ctx, backend, min(request.Patience, longestRebuildWait))
 	if err != nil {
 		return result, err
 	}
@@ -97,13 +97,13 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 			strings.Join(slices.Sorted(maps.Keys(im.strangeWards)), ", ")))
 	}
 	if !request.DryRun {
-		result.Unsafe, err = im.awaitSafe(ctx, request.Patience)
+		result.Unsafe, err = AwaitSafe(ctx, backend, im.unsafe, request.Patience)
 	}
 	return result, err
 }
 
-// lookAfterRebuild gives a rebuild that is nearly over the time to end.
-func lookAfterRebuild(ctx context.Context, backend cases.Backend, patience time.Duration) (cases.View, error) {
+// LookAfterRebuild gives a rebuild that is nearly over the time to end.
+func LookAfterRebuild(ctx context.Context, backend cases.Backend, patience time.Duration) (cases.View, error) {
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
 		view, err := cases.Look(ctx, backend)
 		if err != nil || view.Standing().State != server.Rebuilding || time.Since(began) >= patience {
@@ -142,7 +142,7 @@ func (im *importer) fillHoles(ctx context.Context, rows []*Patient, patience tim
 			return err
 		}
 	}
-	_, err := lookAfterRebuild(ctx, im.backend, patience)
+	_, err := LookAfterRebuild(ctx, im.backend, patience)
 	return err
 }
 
@@ -256,16 +256,16 @@ func (im *importer) submit(s *server.Server, p *Patient) error {
 	return nil
 }
 
-// awaitSafe gives how many records are not safe once it has stopped waiting. A site with too few phones does not wait.
-func (im *importer) awaitSafe(ctx context.Context, patience time.Duration) (int, error) {
+// AwaitSafe gives how many of some records are not safe once it has stopped waiting. A site with too few phones does not wait.
+func AwaitSafe(ctx context.Context, backend cases.Backend, unsafe event.Spans, patience time.Duration) (int, error) {
 	for moved := time.Now(); ; wake.After(ctx, pollEvery) {
-		before := im.unsafe.Len()
+		before := unsafe.Len()
 		phones := 0
-		err := im.backend.Do(ctx, func(s *server.Server) {
-			im.unsafe = s.Unsafe(im.unsafe)
+		err := backend.Do(ctx, func(s *server.Server) {
+			unsafe = s.Unsafe(unsafe)
 			phones = s.Roster().Phones()
 		})
-		left := im.unsafe.Len()
+		left := unsafe.Len()
 		if left < before {
 			moved = time.Now()
 		}

@@ -8,6 +8,7 @@ import { doseForm, orderForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
 import { photoForm } from "../forms/photo.js";
+import { referralForm } from "../forms/referral.js";
 import { restrictedNoteForm } from "../forms/restricted.js";
 import { taskForm, theatreForm, tourniquetForm } from "../forms/task.js";
 import { open, refresh } from "../navigation.js";
@@ -21,6 +22,7 @@ import { caveats, history, linesAtATime } from "./history.js";
 import { identityDoubts, unknownWristband } from "./identity.js";
 import { paperScreen } from "./paper.js";
 import { photoSection } from "./photos.js";
+import { receivedSection } from "./received.js";
 import { stayLines } from "./stays.js";
 import { taskSection } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
@@ -44,6 +46,7 @@ const actions = () => ({
   discharge: dischargeForm,
   details: detailsForm,
   merge: mergeForm,
+  refer: referralForm,
   summary: (chart) => paperScreen(chart.key),
 });
 
@@ -78,6 +81,7 @@ export function chartScreen(key) {
       chart.signs.length > 0 && h("p", {}, vitalsText(chart)),
       button(t("flowsheet.open"), () => open(flowsheetScreen(chart.key)), "quiet wide"),
       taskSection(chart),
+      ...receivedSection(chart),
       drugSection(chart),
       h("div", { class: "grid three" }, buttons),
       await photoSection(chart),

@@ -25,7 +25,7 @@ function row(task, ward) {
     "button",
     { class: "row task", onclick: () => open(chartScreen(patient.key)) },
     triageTag(patient),
-    h("span", {}, taskLines(task), h("small", {}, dotted(nameOf(patient), bedOf(patient, ward), patient.key))),
+    h("span", {}, h("div", {}, dotted(nameOf(patient), bedOf(patient, ward), patient.key)), taskLines(task)),
   );
 }
 

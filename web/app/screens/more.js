@@ -1,6 +1,7 @@
 // This phone's own state and settings.
 import { fill, h } from "../../common/dom.js";
 import { say, t } from "../../common/messages.js";
+import { saveFile } from "../../common/save.js";
 import { beep, screenMaySleep } from "../alarm.js";
 import { call } from "../engine.js";
 import { updateReady, version } from "../install.js";
@@ -13,6 +14,7 @@ import { saveFile } from "../shell.js";
 import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
 import { reason, wardName } from "../words.js";
+import { admitScreen } from "./admit.js";
 import { handoverScreen } from "./handover.js";
 import { kitScreen } from "./kit.js";
 import { languagePicker } from "./language.js";
@@ -164,6 +166,7 @@ export function moreScreen(status, redraw) {
     updateReady() && button(t("more.update"), () => location.reload(), "primary wide"),
     !status().online && button(t("more.new_address"), () => open(addressScreen()), "wide"),
     button(t("more.handover"), () => open(handoverScreen(status())), "wide"),
+    button(t("referral.admit"), () => open(admitScreen()), "wide"),
     h("div", { class: "grid" }, button(t("more.lock"), lock), button(t("more.change_pin"), changePin)),
     languagePicker(redraw),
     alwaysOnSwitch(),

@@ -3,11 +3,12 @@
 import { h } from "../../common/dom.js";
 import { say, t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
-import { printAfresh } from "../navigation.js";
+import { open, printAfresh } from "../navigation.js";
 import { button, section } from "../parts.js";
 import { dated, inFull, siteNow } from "../time.js";
 import { alertText, capital, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
+import { referScreen } from "./refer.js";
 import { taskLines } from "./tasks.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
@@ -101,6 +102,10 @@ function stay({ arrived, complaint, discharge, discharged, place }) {
   ];
 }
 
+/** @param {Paper} paper */
+const letter = (paper) =>
+  Object.entries(paper.letter).map(([name, text]) => line(h("small", {}, t(`referral.${name}`)), text));
+
 /**
  * The latest of each sign, by when it was taken.
  * @param {Paper} paper
@@ -141,6 +146,7 @@ export function paperScreen(key) {
     const notes = paper.earlier_notes > 0 ? t("paper.latest_notes") : t("paper.notes");
     return [
       button(t("paper.print"), printAfresh, "primary wide"),
+      button(t("referral.send"), () => open(referScreen(key)), "wide"),
       h(
         "article",
         { class: "paper" },
@@ -148,6 +154,7 @@ export function paperScreen(key) {
         h("small", {}, t("paper.made", { time: inFull(siteNow()), phone: name })),
         identity(paper),
         standing(paper),
+        section(t("referral.heading"), letter(paper)),
         section(
           t("paper.tasks"),
           paper.tasks.map((task) => line(taskLines(task, dated))),

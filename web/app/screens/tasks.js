@@ -22,14 +22,14 @@ export function taskLines(task, time = when) {
   const late = lateMs >= 60_000;
   const began = kind === "observations" ? "task.last_taken" : "task.since";
   const timing = dotted(
-    late && t("task.late", { span: span(lateMs) }),
     t(by_default ? "task.due_by_default" : "task.due", { time: time(due) }),
     since ? t(began, { time: time(since) }) : kind === "observations" && t("task.never_taken"),
   );
   return [
     h("strong", {}, titleOf(task)),
     allergy && h("small", { class: "danger" }, t("task.allergy", { allergy })),
-    h("small", { class: late && (task.record ? "danger" : "caution") }, timing),
+    late && h("small", { class: task.record ? "danger" : "caution" }, t("task.late", { span: span(lateMs) })),
+    h("small", {}, timing),
     unsure && lateMs >= 0 && h("small", { class: "caution" }, t("task.unsure")),
   ];
 }

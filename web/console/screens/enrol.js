@@ -3,7 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { answersQuery, questionList, showAgain } from "../answers.js";
 import { call, Refusal } from "../api.js";
 import { roleSelect } from "../roles.js";
-import { drawSlip, madeHere, noteStates, remember } from "../slips.js";
+import { drawSlip, madeHere, noteStates, remember, wordSlipsIn } from "../slips.js";
 import { card, careful, field, form, table } from "../ui.js";
 import { count, some } from "../words.js";
 
@@ -155,13 +155,27 @@ function unusedCard(unused) {
   );
 }
 
+async function languageOptions() {
+  const names = /** @type {Record<string, string>} */ (await call("GET", "languages"));
+  return Object.entries(names).map(([value, name]) => h("option", { value, selected: value === "en" }, name));
+}
+
 /**
  * @param {Addresses} addresses
  * @returns {Screen}
  */
 export function enrol(addresses) {
+  const language = h("select");
+  /** The tag of the language that slips are worded in. */
+  let worded = "";
   /** @param {Status} status */
   async function live(status) {
+    if (language.options.length === 0) fill(language, await languageOptions());
+    if (worded !== language.value) {
+      const chosen = language.value;
+      await wordSlipsIn(chosen);
+      worded = chosen;
+    }
     const made = madeHere(); // before asking, so that a slip made meanwhile is not taken for a dead one
     const { slips: unused, states } = await invitations();
     noteStates(made, states);
@@ -176,5 +190,5 @@ export function enrol(addresses) {
       ),
     );
   }
-  return { before: h("div", { class: "screen-only" }, listCard()), live };
+  return { before: h("div", { class: "screen-only" }, listCard(), field("Language of the slips", language)), live };
 }

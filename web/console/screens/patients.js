@@ -5,6 +5,7 @@ import { findCard } from "./find.js";
 import { importCard } from "./import.js";
 import { languageCard } from "./languages.js";
 import { questionCard } from "./questions.js";
+import { admitCard, referCard } from "./referrals.js";
 import { zoneCard } from "./zone.js";
 
 /** @returns {import("../types.js").Screen} */
@@ -12,7 +13,16 @@ export function patients() {
   const zone = zoneCard();
   zone.element.hidden = true;
   return {
-    before: [zone.element, importCard(), findCard(), questionCard(), ...tableCards(), languageCard()],
+    before: [
+      zone.element,
+      importCard(),
+      findCard(),
+      questionCard(),
+      referCard(),
+      admitCard(),
+      ...tableCards(),
+      languageCard(),
+    ],
     live(status) {
       zone.show(status);
       zone.element.hidden = Boolean(status.zone); // a list's times need one

@@ -1,0 +1,74 @@
+package app
+
+import (
+	"slices"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/referral"
+)
+
+// A ReferralToMake names a patient, and gives what only the screens know.
+type ReferralToMake struct {
+	Key   string `json:"key"`
+	Site  string `json:"site"` // its name
+	Carer string `json:"carer"`
+}
+
+// refer makes a referral of what this phone has, signed with the phone's own key. It needs no server.
+func (a *App) refer(asked ReferralToMake) (referral.Made, error) {
+	chart, engine := a.chart(Query{Key: asked.Key}), a.host.Status()
+	cover := referral.Cover{From: asked.Site, Phone: engine.Self.Name, Sender: asked.Carer, Made: a.siteNow()}
+	leavesOut := func(chain event.Entity) bool { return a.files().LeftOut(chain) > 0 }
+	if !chart.Complete || slices.ContainsFunc(chart.Chains, leavesOut) {
+		cover.Lacks = []string{referral.LacksRecords}
+	}
+	contents, err := referral.Gather(a.site(), engine.Site, a.open.patient, cover)
+	if err != nil {
+		return referral.Made{}, err
+	}
+	var made referral.Made
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		made, err = referral.Seal(contents, referral.Signer{Site: engine.Site, Cert: trust.Cert{Key: p.Key()}, Sign: p.SignReferral})
+	})
+	return made, err
+}
+
+// A ReferralToAdmit is a file from another site.
+type ReferralToAdmit struct {
+	File  []byte `json:"file"`
+	Code  string `json:"code"`
+	Carer string `json:"carer"`
+}
+
+// readReferral says what taking a file in would do. It first asks the server who has the patient's wristband here.
+func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
+	contents, err := referral.Open(asked.File, asked.Code)
+	if err != nil {
+		return referral.Intake{}, err
+	}
+	for _, key := range contents.Wristbands() {
+		c.files().Follow(patient(key), now())
+		c.consult(patient(key))
+	}
+	return referral.Plan(c.site(), c.host.Status().Site, contents)
+}
+
+// admit takes a referral into this phone's ward, and gives the patient's wristband once it is all on the disk.
+func (a *App) admit(asked ReferralToAdmit) (string, error) {
+	intake, err := checked(a, (*check).readReferral)(asked)
+	if err != nil {
+		return "", err
+	}
+	_, err = a.record(func() (written []event.Event, _ error) {
+		err := intake.Write(a.host.Status().Self.Ward, asked.Carer, func(w event.Write) (event.ID, error) {
+			e, err := a.submitOne(w)
+			written = append(written, e)
+			return e.ID, err
+		})
+		return written, err
+	})
+	return intake.Patient, err
+}

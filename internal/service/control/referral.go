@@ -1,0 +1,206 @@
+package control
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/english"
+	"lifeboat/internal/service/patientlist"
+	"lifeboat/internal/service/referral"
+)
+
+const (
+	referCommand command[ReferRequest, referral.Made] = "/refer"
+	admitCommand command[AdmitRequest, Admitted]      = "/admit"
+)
+
+// A ReferRequest asks for one patient's referral.
+type ReferRequest struct {
+	Patient string `json:"patient"`
+	Sender  string `json:"sender"`
+	referral.Letter
+}
+
+// An AdmitRequest brings a referral from another site.
+type AdmitRequest struct {
+	File   []byte
+	Code   string
+	Ward   string
+	DryRun bool
+	// By is the hash of the token that brought the file, or zero for a command at the server.
+	By event.Hash
+	// Patience is how long to wait for one more record to become safe.
+	Patience time.Duration
+}
+
+// Admitted says what became of a referral.
+type Admitted struct {
+	referral.Intake
+	// Unsafe is how many of the records that were written are on fewer than three phones.
+	Unsafe int `json:"unsafe"`
+}
+
+// A BadReferral is a refusal that trying again will not change.
+type BadReferral struct{ error }
+
+// Refer makes a patient's referral.
+func (c *Client) Refer(ctx context.Context, request ReferRequest) (referral.Made, error) {
+	return referCommand.call(ctx, c, request)
+}
+
+// Admit takes in a referral.
+func (c *Client) Admit(ctx context.Context, request AdmitRequest) (Admitted, error) {
+	return admitCommand.call(ctx, c, request)
+}
+
+func (h handlers) refer(ctx context.Context, request ReferRequest) (made referral.Made, err error) {
+	err = retry(ctx, func() (err error) {
+		made, err = Refer(ctx, h.backend, request)
+		return err
+	})
+	return made, err
+}
+
+func (h handlers) admit(ctx context.Context, request AdmitRequest) (admitted Admitted, err error) {
+	err = retry(ctx, func() (err error) {
+		admitted, err = Admit(ctx, h.backend, request)
+		return err
+	})
+	return admitted, err
+}
+
+// A judgedSite reads each chart together with the server's word on whether it is whole.
+type judgedSite struct {
+	clinic.Site
+	view       cases.View
+	kin        *cases.Kin
+	closed     bool
+	incomplete bool // some patient's chart that was read may lack records
+}
+
+func judgeSite(ctx context.Context, backend cases.Backend) (*judgedSite, error) {
+	j := &judgedSite{}
+	err := backend.Do(ctx, func(s *server.Server) { j.view, j.closed = cases.ViewOf(s), s.Roster().Closed() })
+	if err != nil {
+		return nil, err
+	}
+	j.kin = cases.NewKin(j.view.Kin)
+	j.Site = j.view.Site(j.kin.Of)
+	j.Read = func(entity event.Entity) ([]event.Entry, error) {
+		var load func() (server.Chart, error)
+		if err := backend.Do(ctx, func(s *server.Server) { load = s.Chart(entity) }); err != nil {
+			return nil, err
+		}
+		chart, err := load()
+		whole := chart.Standing.State == server.Whole && !chart.Standing.Stale && !chart.MayLack
+		j.incomplete = j.incomplete || !whole && record.TypeOf(entity) == record.PatientType
+		return chart.Entries, errors.Join(err, j.kin.Err)
+	}
+	return j, nil
+}
+
+// Refer makes a patient's referral, signed by the server. An ambulance does not wait for a rebuild, so neither does
+// this: the file then says that it may be incomplete.
+func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (made referral.Made, _ error) {
+	site, err := judgeSite(ctx, backend)
+	if err != nil {
+		return made, err
+	}
+	patient, err := site.Patient(request.Patient)
+	if err != nil {
+		return made, err
+	}
+	signer := referral.Signer{Sign: site.view.SignReferral}
+	cover := referral.Cover{Letter: request.Letter, Sender: request.Sender, Made: site.view.Now.UnixMilli()}
+	cover.From, signer.Site, signer.Cert = site.view.Signer()
+	if site.incomplete {
+		cover.Lacks = []string{referral.LacksRecords}
+	}
+	contents, err := referral.Gather(site.Site, signer.Site, patient, cover)
+	if err == nil {
+		made, err = referral.Seal(contents, signer)
+	}
+	english.Fill(&made)
+	return made, badIfRefused(err)
+}
+
+// Admit takes in a referral, unless that is a dry run. Each write's id comes from its contents, so sending one again adds nothing.
+func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (admitted Admitted, _ error) {
+	contents, err := referral.Open(request.File, request.Code)
+	if err != nil {
+		return admitted, badIfRefused(err)
+	}
+	if _, err := patientlist.LookAfterRebuild(ctx, backend, request.Patience); err != nil {
+		return admitted, err
+	}
+	site, err := judgeSite(ctx, backend)
+	switch {
+	case err != nil:
+		return admitted, err
+	case site.closed:
+		return admitted, BadReferral{patientlist.ErrClosed}
+	case site.view.Standing().State == server.Rebuilding:
+		return admitted, patientlist.ErrRebuilding
+	}
+	_, siteKey, _ := site.view.Signer()
+	admitted.Intake, err = referral.Plan(site.Site, siteKey, contents)
+	english.Fill(&admitted)
+	if err != nil || request.DryRun {
+		return admitted, badIfRefused(err)
+	}
+	var writes []event.Write
+	_ = admitted.Write(request.Ward, "", func(w event.Write) (event.ID, error) { // it fails only if this does
+		writes = append(writes, w)
+		return sequencer.KeyedEvent(keyOfWrite(w), w).ID, nil
+	})
+	written, err := submitAll(ctx, backend, request.By, writes)
+	if err == nil {
+		admitted.Unsafe, err = patientlist.AwaitSafe(ctx, backend, written, request.Patience)
+	}
+	return admitted, err
+}
+
+func keyOfWrite(w event.Write) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "referral %q %s %s", w.Entities[0].Key, w.Kind, w.Body)))
+}
+
+// submitAll stamps some writes a few at a time, so that live writes are not held up. It gives their positions.
+func submitAll(ctx context.Context, backend cases.Backend, by event.Hash, writes []event.Write) (written event.Spans, _ error) {
+	const atOnce = 64
+	for batch := range slices.Chunk(writes, atOnce) {
+		var refusal error
+		err := backend.Do(ctx, func(s *server.Server) {
+			for _, w := range batch {
+				var id event.ID
+				if id, refusal = s.SubmitAs(by, keyOfWrite(w), w); refusal != nil {
+					return
+				}
+				if state, at, _ := s.WriteState(id); state != "" {
+					written = written.Union(event.Spans{at.Span()})
+				}
+			}
+		})
+		if err = errors.Join(err, refusal); err != nil {
+			return nil, err
+		}
+	}
+	return written, nil
+}
+
+func badIfRefused(err error) error {
+	if phrase.IsRefusal(err) {
+		return BadReferral{english.Error(err)}
+	}
+	return err
+}

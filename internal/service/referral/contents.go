@@ -1,0 +1,101 @@
+package referral
+
+import (
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"maps"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/model/trust"
+)
+
+// The reasons why a referral may not be complete.
+const (
+	LacksRecords     = "records"     // the sender lacked some records, or could not tell that it had them all
+	LacksUnsorted    = "unsorted"    // some records may be another patient's, and were left out
+	LacksAttachments = "attachments" // photos and other large records do not travel
+)
+
+// A Letter is what the referring clinician says. A record of the kind "referral" has the same fields.
+type Letter struct {
+	To           string `json:"to,omitempty"`
+	Reason       string `json:"reason,omitempty"`
+	Contact      string `json:"contact,omitempty"`       // at the sending site
+	ContactThere string `json:"contact_there,omitempty"` // at the receiving one
+	Transport    string `json:"transport,omitempty"`     // what the patient needs on the way
+}
+
+// A Cover is what a receiver reads before taking a referral in. It then stays on the chart, as a record.
+type Cover struct {
+	Letter
+	Wristband string `json:"wristband"`
+	Name      string `json:"name"`
+	From      string `json:"from"`            // the sending site's name
+	Phone     string `json:"phone,omitempty"` // the name of the phone that made the file; empty if a server did
+	Sender    string `json:"sender,omitempty"`
+	Made      int64  `json:"made"` // in Unix milliseconds
+	// Fingerprint is of the sending site's key if its kit Certified the signer, as it does a server. Otherwise it is of the signer's own.
+	Fingerprint string   `json:"fingerprint"`
+	Certified   bool     `json:"certified"`
+	Complete    bool     `json:"complete"`
+	Lacks       []string `json:"lacks,omitempty"`
+	// Orders were open at the sender. They are offered to the receiver's staff, who decide whether to continue each.
+	Orders []Line `json:"orders,omitempty"`
+}
+
+// Contents is all that a file holds.
+type Contents struct {
+	Cover Cover `json:"cover"`
+	// Arrival registers the patient.
+	Arrival Line `json:"arrival"`
+	// Current has what must count at the receiver as its own records do: the triage, allergies, open tasks and recent doses.
+	Current []Line `json:"current"`
+	// History has every other record, which the receiver only reads.
+	History []Line `json:"history"`
+}
+
+// A Line is one record, as it travels.
+type Line struct {
+	// Origin is the same in every file that brings the record, through however many sites.
+	Origin string          `json:"origin"`
+	Kind   string          `json:"kind"`
+	At     int64           `json:"at,omitempty"`
+	By     string          `json:"by,omitempty"`
+	Site   string          `json:"site,omitempty"`  // the name of the site that wrote it, if that is not the sender
+	Units  []string        `json:"units,omitempty"` // of blood
+	Body   json.RawMessage `json:"body"`
+}
+
+// originOf gives the Origin of one of a site's records.
+func originOf(site trust.Key, r *record.Record) string {
+	return cmp.Or(r.Origin(), ownOrigin(site, r.ID))
+}
+
+func ownOrigin(site trust.Key, id event.ID) string {
+	return hex.EncodeToString(site[:8]) + ":" + id.String()
+}
+
+type fields = map[string]any
+
+// bodyOf encodes the fields that are not empty.
+func bodyOf(all fields) json.RawMessage {
+	maps.DeleteFunc(all, func(_ string, v any) bool { return v == "" || v == int64(0) || v == 0.0 })
+	body, _ := json.Marshal(all) // they are texts, finite numbers and valid JSON
+	return body
+}
+
+// Says puts a cover in words: who signed it, whether it is complete, and what its letter says.
+func (c Cover) Says() phrase.Phrase {
+	body, _ := json.Marshal(c) // it has only texts, numbers and valid JSON
+	return clinic.Describe(record.Draft(record.KindReferralReceived, body))
+}
+
+// OrderInWords puts one of a cover's Orders in words.
+func (l Line) OrderInWords() phrase.Phrase {
+	return drugs.ReadOrder(record.Draft(record.KindOrder, l.Body)).Summary()
+}

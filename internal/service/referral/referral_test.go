@@ -1,0 +1,233 @@
+package referral
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/english"
+)
+
+// A hospital is one site: its records and its server's keys.
+type hospital struct {
+	*clinictest.Story
+	t      *testing.T
+	server trust.Server
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(english.Error(err))
+	}
+	return value
+}
+
+func newHospital(t *testing.T, name string) *hospital {
+	return &hospital{clinictest.New(), t, must(trust.NewServer(must(trust.NewSecret(rand.Reader)), name, 0, rand.Reader))}
+}
+
+func (h *hospital) site() clinic.Site {
+	return clinic.Site{Read: h.Read, Kin: h.SiteKin(), Author: h.Author}
+}
+
+func (h *hospital) chart(key string) *clinic.Patient { return must(h.site().Patient(key)) }
+
+func (h *hospital) signer() Signer {
+	return Signer{h.server.Site, h.server.Cert, func(m []byte) trust.Signature { return h.server.Secret.Sign(trust.ForReferral, m) }}
+}
+
+func (h *hospital) gather(key string) (Contents, error) {
+	return Gather(h.site(), h.server.Site, h.chart(key), Cover{From: h.server.SiteName, Made: h.Now.UnixMilli()})
+}
+
+func (h *hospital) refer(key string) Contents {
+	made := must(Seal(must(h.gather(key)), h.signer()))
+	return must(Open(made.File, made.Code))
+}
+
+func (h *hospital) carryOut(in Intake, phone event.PhoneID) Intake {
+	return must(in, in.Write("B", "Noor", func(w event.Write) (event.ID, error) {
+		return h.Write(phone, w.Entities[0].Key, w.Kind, "%s", w.Body), nil
+	}))
+}
+
+func (h *hospital) plan(c Contents) Intake { return must(Plan(h.site(), h.server.Site, c)) }
+
+func (h *hospital) admit(c Contents) Intake { return h.carryOut(h.plan(c), 1) }
+
+// state gives what counts on a chart, in one line.
+func (h *hospital) state(key string) string {
+	p := h.chart(key)
+	return fmt.Sprintf("%s %s, %d stays, %d allergies, %d tasks, %d doses, %d orders, %d alerts",
+		p.Name, p.Triage.Category, len(p.Stays), len(p.Allergies), len(p.Open.Recorded), len(p.Doses), len(p.Orders), len(p.Alerts))
+}
+
+func (h *hospital) expect(what string, got, want any) {
+	h.t.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		h.t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+// twoHospitals has Omar at the first, an hour after his last dose.
+func twoHospitals(t *testing.T) (from, to *hospital) {
+	from, to = newHospital(t, "Ridgeback"), newHospital(t, "Harbour")
+	from.Write(1, "P", "register", `{"name":"Omar Haddad","admit":true,"ward":"A","allergies":["latex"]}`)
+	from.Write(1, "P", "triage", `{"category":"red"}`)
+	from.Write(1, "P", "allergy", `{"substance":"codeine"}`)
+	from.Write(1, "P", "task", `{"task":"tourniquet","text":"left thigh"}`)
+	from.Write(1, "P", "surgery", `{"procedure":"laparotomy","packs_left":4}`)
+	order := from.Write(1, "P", "drug_order", `{"drug":"gentamicin","dose":"80 mg","route":"IV","every_h":8}`)
+	from.Write(1, "P", "drug_dose", `{"order":"%s"}`, order)
+	from.Write(1, "P", "referral", `{"to":"Harbour","reason":"vascular repair"}`)
+	from.Now = from.Now.Add(time.Hour)
+	from.Write(1, "P", "discharge", `{"outcome":"transferred"}`)
+	to.Now = from.Now
+	return from, to
+}
+
+const omar = "Omar Haddad red, 1 stays, 2 allergies, 2 tasks, 1 doses, 0 orders, 0 alerts"
+
+func TestTheReceiverGetsWhatCareNeedsAndIsOfferedTheOrders(t *testing.T) {
+	from, to := twoHospitals(t)
+	in := to.admit(from.refer("P"))
+	to.expect("the chart", to.state("P"), omar)
+	to.expect("the cover", english.Of(in.Text), "Referral from Ridgeback: vascular repair. Signed by that site's server, site key "+in.Cover.Fingerprint+". The record is complete")
+	if !slices.ContainsFunc(to.chart("P").Timeline, func(r *record.Record) bool {
+		return english.Of(clinic.Describe(r)) == "Surgery: laparotomy; packs left in: 4 (recorded at Ridgeback)"
+	}) {
+		t.Error("the operation cannot be read at the receiver")
+	}
+	offer := ReceivedBy(to.chart("P")).Offers[0]
+	to.expect("the offer", english.Of(offer.Text), "gentamicin 80 mg IV every 8 h")
+	to.Write(1, "P", "drug_order", `{"continues":%q,%s`, offer.Origin, offer.Body[1:])
+	to.expect("offers left", len(ReceivedBy(to.chart("P")).Offers), 0)
+	to.expect("the next dose", to.chart("P").Orders[0].DueAt, from.chart("P").Doses[0].At+(8*time.Hour).Milliseconds())
+}
+
+func TestTakenInTwiceItCountsOnce(t *testing.T) {
+	from, to := twoHospitals(t)
+	file := from.refer("P")
+	apart := to.plan(file)
+	to.Offline(2)
+	to.admit(file)
+	records := len(to.Entries)
+	to.admit(file)
+	to.expect("records after a second time", len(to.Entries), records)
+	to.carryOut(apart, 2)
+	to.expect("after another phone has too", to.state("P"), omar)
+
+	from.Write(1, "P", "note", `{"text":"culture grew nothing"}`)
+	to.expect("new in a later file", to.admit(from.refer("P")).New, 1)
+}
+
+func TestAPatientWhoIsSentBackKeepsOneChart(t *testing.T) {
+	from, to := twoHospitals(t)
+	to.admit(from.refer("P"))
+	to.Now = to.Now.Add(72 * time.Hour)
+	from.Now = to.Now
+	to.Write(1, "P", "allergy", `{"substance":"iodine"}`)
+	from.admit(to.refer("P"))
+	from.expect("the chart", from.state("P"), "Omar Haddad red, 2 stays, 3 allergies, 2 tasks, 1 doses, 1 orders, 0 alerts")
+}
+
+func TestAnotherPersonsWristbandIsNotWrittenOn(t *testing.T) {
+	for name, same := range map[string]bool{"Sara Ali": false, "": false, "Omar": false, "haddad, omar": true} {
+		from, to := twoHospitals(t)
+		to.Write(1, "P", "register", `{"name":%q,"admit":true,"ward":"C"}`, name)
+		in := to.admit(from.refer("P"))
+		to.expect(name+" is the same patient", in.Patient == "P", same)
+		to.expect(name+" has allergies", len(to.chart("P").Allergies) > 0, same)
+		to.expect("the referred patient", to.state(in.Patient), omar)
+		to.expect("the second time", to.admit(from.refer("P")).Patient, in.Patient)
+	}
+}
+
+func TestAFileHoldsNothingOfAnotherPatient(t *testing.T) {
+	from, _ := twoHospitals(t)
+	from.Write(1, "OTHER", "register", `{"name":"OTHER","admit":true}`)
+	slip := from.Write(1, "P", "note", `{"text":"OTHER's, on the wrong chart"}`)
+	from.Write(1, "P", "correction", `{"target":"%s","reason":"meant for OTHER"}`, slip)
+	moved := from.Write(1, "P", "allergy", `{"substance":"OTHER's nuts"}`)
+	from.Write(1, "P OTHER", "split", `{"into":"OTHER","records":["%s"]}`, moved)
+	from.expect("complete so far", from.refer("P").Cover.Complete, true)
+
+	from.Write(1, "P OTHER", "note", `{"text":"came with OTHER"}`)
+	merge := from.Write(1, "OTHER P", "merge", `{"into":"P"}`)
+	from.Write(1, "P", "allergy", `{"substance":"perhaps OTHER's"}`)
+	from.Write(1, "P", "correction", `{"target":"%s"}`, merge)
+	file := from.refer("P")
+	if text := must(json.Marshal(file)); bytes.Contains(text, []byte("OTHER")) {
+		t.Errorf("the file has another patient's records: %s", text)
+	}
+	from.expect("what it lacks", fmt.Sprint(file.Cover.Complete, file.Cover.Lacks), "false [unsorted]")
+
+	from.Write(1, "OTHER", "register", `{"name":"A third","admit":true}`)
+	if _, err := from.gather("OTHER"); !phrase.IsRefusal(err) {
+		t.Errorf("a wristband on two people gave %v", err)
+	}
+}
+
+func TestEveryDrawnChartArrivesWithItsAllergiesOrSaysThatItMayNot(t *testing.T) {
+	referred := 0
+	for seed := range uint64(40) {
+		from, to := newHospital(t, "Ridgeback"), newHospital(t, "Harbour")
+		story, ward := clinictest.Draw(seed)
+		from.Story, to.Now = story, story.Now
+		for _, key := range ward.Keys {
+			if _, err := from.gather(key); phrase.IsRefusal(err) {
+				continue
+			}
+			referred++
+			in := to.admit(from.refer(key))
+			for _, allergy := range from.chart(key).Allergies {
+				arrived := func(a drugs.Allergy) bool { return a.Substance == allergy.Substance }
+				if in.Cover.Complete && !slices.ContainsFunc(to.chart(in.Patient).Allergies, arrived) {
+					t.Errorf("seed %d: %s lost the allergy to %s", seed, key, allergy.Substance)
+				}
+			}
+		}
+	}
+	if referred < 40 {
+		t.Errorf("only %d charts could be referred", referred)
+	}
+}
+
+func TestAWrongCodeOrADamagedFileIsRefused(t *testing.T) {
+	from, to := twoHospitals(t)
+	contents := must(from.gather("P"))
+	made := must(Seal(contents, from.signer()))
+	refusal := func(file []byte, code string) string {
+		_, err := Open(file, code)
+		return fmt.Sprint(english.Error(err))
+	}
+	from.expect("as somebody types it", refusal(made.File, " "+strings.ToLower(strings.NewReplacer("-", " ", "0", "O").Replace(made.Code))), nil)
+	from.expect("another code", refusal(made.File, newCode()), "that is not this file's code, so nothing was taken in")
+	for i := range made.File {
+		changed := bytes.Clone(made.File)
+		changed[i] ^= 1
+		if got := refusal(changed, made.Code) + refusal(made.File[:i], made.Code); strings.Count(got, "this file is") != 2 {
+			t.Fatalf("changed or cut at byte %d: %s", i, got)
+		}
+	}
+
+	impostor := from.signer()
+	impostor.Sign = to.signer().Sign
+	made = must(Seal(contents, impostor))
+	from.expect("another's signature", refusal(made.File, made.Code), "this file was changed after it was signed, so nothing was taken in")
+	impostor.Cert, contents.Cover.Certified = to.server.Cert, true
+	made = must(Seal(contents, impostor))
+	from.expect("another site's server is certified", must(Open(made.File, made.Code)).Cover.Certified, false)
+}

@@ -1,0 +1,30 @@
+// What a chart shows of the referral that its patient came with.
+import { h } from "../../common/dom.js";
+import { t } from "../../common/messages.js";
+import { continueForm, declineForm } from "../forms/referral.js";
+import { open } from "../navigation.js";
+import { button, section } from "../parts.js";
+/** @import { Chart, Offer } from "../types.js" */
+
+/** @param {Chart} chart */
+export function receivedSection(chart) {
+  if (!chart.received) return [];
+  const { text, complete, offers } = chart.received;
+  /** @param {Offer} offer */
+  const card = (offer) =>
+    h(
+      "div",
+      { class: "card offer" },
+      h("strong", {}, offer.text),
+      h(
+        "div",
+        { class: "grid" },
+        button(t("referral.decline"), () => open(declineForm(chart, offer)), "quiet"),
+        button(t("referral.continue"), () => open(continueForm(chart, offer))),
+      ),
+    );
+  return [
+    h("p", { class: complete ? "lacks" : "lacks caution" }, text),
+    section(t("referral.offers"), offers.map(card)),
+  ];
+}
