@@ -32,6 +32,8 @@ const (
 	DefaultBudget     = 64_000_000
 	DefaultSyncPeriod = 5 * time.Minute
 	mirrorSyncPeriod  = 3 * time.Second
+	// idleSyncPeriod is that of a mirror which saves data, while nothing changes. New entries are sent to it unasked.
+	idleSyncPeriod = 2 * time.Minute
 )
 
 // Config is a phone's policy. The zero value is the default.
@@ -87,6 +89,7 @@ type Phone struct {
 	store       store.Store
 	id          identity
 	mirror      *trust.Cert
+	savesData   bool // see SaveData
 	state       state
 	roster      *roster.Roster
 	runStore    *runstore.Store

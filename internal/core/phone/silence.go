@@ -11,6 +11,7 @@ import (
 const (
 	pingAfter        = 2500 * time.Millisecond
 	hushedPingAfter  = 10 * time.Second
+	thriftyPingAfter = 25 * time.Second // a server hangs up after 40
 	pongWithin       = 2500 * time.Millisecond
 	handshakeTimeout = 8 * time.Second
 	joinTimeout      = 30 * time.Second // the server waits for other phones to hold an enrolment
@@ -44,14 +45,17 @@ func (p *Phone) Tick(now clock.Now) {
 		if min(now.Mono-l.pinged, silence-pingAfter) > pongWithin+l.slack() || l.bypassed != 0 && l.overdue(now, l.bypassed) {
 			p.hangUp(errSilent)
 		}
-	case now.Mono-min(l.heard, l.spoke) > l.pingAfter(), l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.spoke):
+	case now.Mono-min(l.heard, l.spoke) > p.pingAfter(), l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.spoke):
 		l.pinged = now.Mono
 		p.send(&wire.Ping{})
 	}
 }
 
-func (l *link) pingAfter() time.Duration {
-	if l.hushed {
+func (p *Phone) pingAfter() time.Duration {
+	switch {
+	case p.savesData:
+		return thriftyPingAfter
+	case p.link.hushed:
 		return hushedPingAfter
 	}
 	return pingAfter

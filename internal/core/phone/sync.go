@@ -34,6 +34,13 @@ func (s schedule) due(now clock.Now, runs int) bool {
 // Sync asks for a copy of what is new, now or at the next connection.
 func (p *Phone) Sync(clock.Now) { p.schedule.after = 0 }
 
+// Synced reports whether the phone has a link, and no sync is due at once or under way on it.
+func (p *Phone) Synced() bool { return p.link != nil && !p.link.syncing && p.schedule.after != 0 }
+
+// SaveData has a mirror ping and sync seldom while nothing is written. It is then slow to notice that its server has
+// gone, so this does not suit a spare.
+func (p *Phone) SaveData() { p.savesData = true }
+
 // report says what is on the disk, if the server needs to know.
 func (p *Phone) report(now clock.Now) {
 	l := p.link
@@ -118,6 +125,9 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.noteSyncInPocket(now)
 	p.schedule.last = now.Wall
 	p.schedule.after = p.cfg.SyncPeriod + p.jitter()
+	if p.savesData && p.runStore.Len() == p.schedule.runs && !m.Lean && m.Standing == p.state.Standing {
+		p.schedule.after = idleSyncPeriod
+	}
 	if m.More && p.sharesMoved || p.foreign.news {
 		p.schedule.after = 0
 	}

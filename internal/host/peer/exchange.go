@@ -20,7 +20,7 @@ func (w *Watcher) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if url, err := link.CleanURL(caller.URL); err == nil && caller.Process != w.process {
-		w.Watch(url)
+		w.meet(url, caller.Mirror)
 		caller.URL = url
 	} else {
 		caller = Claim{}
@@ -50,7 +50,7 @@ func (w *Watcher) ask(ctx context.Context, url string) (Claim, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	standby := w.cfg.Standby != nil && w.cfg.Standby()
-	introduction, err := seal(w.claim(Standing{Standby: standby}), w.cfg.Identity, unbound)
+	introduction, err := seal(w.claim(Standing{Standby: standby, Mirror: w.cfg.Mirror}), w.cfg.Identity, unbound)
 	if err != nil {
 		return Claim{}, err
 	}

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	askEvery   = 500 * time.Millisecond
+	askEvery = 500 * time.Millisecond
+	// askRarely is how often a mirror is asked, and asks while it is at rest.
+	askRarely  = 15 * time.Minute
 	askTimeout = 3 * time.Second
 	maxWatched = 64
 )
@@ -31,8 +33,11 @@ type Config struct {
 	Standing func(ctx context.Context, caller Claim) Standing
 	// Standby, if set, says whether this server is to introduce itself as one.
 	Standby func() bool
-	Dialer  link.Dialer
-	Log     *slog.Logger
+	// Mirror has this server introduce itself as one. AtRest must then say whether it has no need of news.
+	Mirror bool
+	AtRest func() bool
+	Dialer link.Dialer
+	Log    *slog.Logger
 }
 
 // A Sighting is a claim that came straight from its server.
@@ -54,6 +59,7 @@ type Watcher struct {
 	asked     map[string]chan struct{} // closed once the first question is answered or has failed
 	sightings map[string]Sighting
 	disowned  map[trust.Key]bool
+	mirrors   map[string]bool // the addresses whose servers last introduced themselves as mirrors
 }
 
 // NewWatcher returns a watcher that knows of no server.
@@ -61,7 +67,7 @@ func NewWatcher(cfg Config) *Watcher {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &Watcher{
 		cfg: cfg, process: rand.Text(), ctx: ctx, stop: stop,
-		asked: map[string]chan struct{}{}, sightings: map[string]Sighting{}, disowned: map[trust.Key]bool{},
+		asked: map[string]chan struct{}{}, sightings: map[string]Sighting{}, disowned: map[trust.Key]bool{}, mirrors: map[string]bool{},
 	}
 	w.transport = &http.Transport{DialTLSContext: w.dial, DisableCompression: true}
 	return w
@@ -117,7 +123,29 @@ func (w *Watcher) watch(url string, asked func()) {
 		}
 		answering = err == nil
 		asked()
-		wake.After(w.ctx, askEvery)
+		w.pause(url)
+	}
+}
+
+// pause waits until an address is next to be asked.
+func (w *Watcher) pause(url string) {
+	for began := time.Now(); wake.After(w.ctx, askEvery) && time.Since(began) < askRarely; {
+		w.mu.Lock()
+		rests := w.mirrors[url] || w.cfg.Mirror && w.cfg.AtRest()
+		w.mu.Unlock()
+		if !rests {
+			return
+		}
+	}
+}
+
+// meet watches a server that has introduced itself. A mirror that is started again as a leader is asked at once.
+func (w *Watcher) meet(url string, mirror bool) {
+	w.Watch(url)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.asked[url] != nil {
+		w.mirrors[url] = mirror
 	}
 }
 

@@ -60,7 +60,10 @@ func (h *Host) copyOnly(ctx context.Context, known *roster.Roster) error {
 	if leader, ok := h.outrankedBy(peer.Standing{}); ok {
 		following = leader.Address
 	}
+	rest := h.restWhileLinked()
+	defer h.resting.Store(false)
 	return h.mirrorUntil(ctx, following, func(r role, _ *pulse) (moved bool) {
+		rest(r.mirror)
 		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led {
 			_, moved = h.outrankedBy(peer.Standing{})
 		}
@@ -73,6 +76,9 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 	engine, err := phone.OpenMirror(h.store, h.Identity(), h.cfg.Server.Random)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
+	}
+	if h.cfg.Mirror {
+		engine.SaveData()
 	}
 	h.cfg.Log.Info("this server is a spare", "following", leader)
 	var heard pulse

@@ -104,6 +104,7 @@ type Host struct {
 	root       trust.Secret    // the kit's, if it was given, until the copy has been read
 	prepared   *folder.Standby // nil unless the folder was prepared as a standby
 	waiting    atomic.Bool     // it is one still, and has not been called
+	resting    atomic.Bool     // it is a mirror, and has no need to ask other servers anything
 	tookOver   time.Time       // when it last did, as a spare or a standby
 	protection atomic.Pointer[Protection]
 	rehearsals rehearsals
@@ -164,6 +165,7 @@ func (h *Host) useDisk() {
 	h.waiting.Store(h.standsBy())
 	h.peers = peer.NewWatcher(peer.Config{
 		Identity: h.folder.Identity.Server, URL: h.URL, Standing: h.standing, Standby: h.waiting.Load, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
+		Mirror: h.cfg.Mirror, AtRest: h.resting.Load,
 	})
 	close(h.lock.opened)
 }

@@ -28,6 +28,17 @@ type cable struct {
 	mu     sync.Mutex
 	pulled bool
 	conns  []net.Conn
+	sent   atomic.Int64 // bytes, by whichever end dialled
+}
+
+type countedConn struct {
+	net.Conn
+	sent *atomic.Int64
+}
+
+func (c countedConn) Write(b []byte) (int, error) {
+	c.sent.Add(int64(len(b)))
+	return c.Conn.Write(b)
 }
 
 func (c *cable) connect(ctx context.Context, network, address string) (net.Conn, error) {
@@ -37,10 +48,11 @@ func (c *cable) connect(ctx context.Context, network, address string) (net.Conn,
 		return nil, errors.New("no route")
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err == nil {
-		c.conns = append(c.conns, conn)
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	c.conns = append(c.conns, conn)
+	return countedConn{conn, &c.sent}, nil
 }
 
 func (c *cable) pull(pulled bool) {
@@ -194,4 +206,21 @@ func TestAPauseIsNoticedOnce(t *testing.T) {
 			t.Errorf("after %s: %v", step.gap, got)
 		}
 	}
+}
+
+// A spare asks its leader twice a second, pings it, and syncs every three seconds, so it is never silent for this long.
+func TestAnIdleMirrorFallsSilentAndStillGetsEachWrite(t *testing.T) {
+	t.Parallel()
+	field, mirror, line := fieldAndHeadquarters(t, true)
+	p := field.join(field.URL(), func(string) bool { return true })
+	var sent int64
+	lastSent := time.Now()
+	eventually(t, "neither server has asked the other anything for four seconds", func() bool {
+		if now := line.sent.Load(); now != sent {
+			sent, lastSent = now, time.Now()
+		}
+		return time.Since(lastSent) > 4*time.Second
+	})
+	awaitStamp(t, p)
+	eventually(t, "the mirror has the write", func() bool { return mirror.Role().Copy.Entries == 1 })
 }

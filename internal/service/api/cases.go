@@ -24,15 +24,7 @@ func (a *api) report(w http.ResponseWriter, r *http.Request) error {
 	if format != "json" && format != "csv" {
 		return reply.Errorf(http.StatusBadRequest, "%q is not a format of the report; use json or csv", format)
 	}
-	var report cases.Report
-	err := a.acrossPatients(r, func() (_ server.Standing, err error) {
-		var deadline time.Time
-		if format == "json" { // whoever saves a file cannot ask again, and so waits
-			deadline = time.Now().Add(promptly)
-		}
-		report, err = a.cases.Report(r.Context(), r.URL.Query().Get("day"), deadline)
-		return report.Standing, err
-	})
+	report, err := a.countDay(r, format)
 	if err != nil {
 		return err
 	}
@@ -46,6 +38,26 @@ func (a *api) report(w http.ResponseWriter, r *http.Request) error {
 		Partial bool   `json:"partial"`
 		Trust   string `json:"standing_text"`
 	}{report, markOf(report.Standing).Partial, control.DescribeReport(report)})
+}
+
+func (a *api) countDay(r *http.Request, format string) (report cases.Report, err error) {
+	day := r.URL.Query().Get("day")
+	if mirror, is := control.AsMirror(a.backend); is {
+		err = a.readSettled(r, func() (_ server.Standing, err error) {
+			report, err = control.ReportFromMirror(r.Context(), mirror, day)
+			return report.Standing, err
+		})
+		return report, err
+	}
+	err = a.acrossPatients(r, func() (_ server.Standing, err error) {
+		var deadline time.Time
+		if format == "json" { // whoever saves a file cannot ask again, and so waits
+			deadline = time.Now().Add(promptly)
+		}
+		report, err = a.cases.Report(r.Context(), day, deadline)
+		return report.Standing, err
+	})
+	return report, err
 }
 
 // records answers a question across patients, a part at a time.
@@ -92,6 +104,11 @@ func (a *api) acrossPatients(r *http.Request, read func() (server.Standing, erro
 	if _, err := a.awaitSite(r); err != nil {
 		return err
 	}
+	return a.readSettled(r, read)
+}
+
+// readSettled reads again until the answer's standing is good enough for the request.
+func (a *api) readSettled(r *http.Request, read func() (server.Standing, error)) error {
 	return a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
 		err = afresh(func() (err error) {
 			st, err = read()

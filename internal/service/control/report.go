@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -84,6 +85,10 @@ func (h handlers) makeReport(r *http.Request) (report cases.Report, err error) {
 			return nil
 		}
 		return fmt.Errorf("the history is not complete (%s); add --partial to count what there is", Describe(st))
+	}
+	if mirror, is := AsMirror(h.backend); is {
+		report, err = ReportFromMirror(r.Context(), mirror, options.Day)
+		return report, cmp.Or(err, refuse(report.Standing))
 	}
 	view, err := cases.Look(r.Context(), h.backend)
 	if err == nil {
