@@ -96,7 +96,7 @@ export function drawSlip({ name, ward, join }, { server, authority, android }, s
       h(
         "div",
         {},
-        h("h2", {}, ward ? t("slip.phone", { name, ward }) : name),
+        h("h2", {}, h("bdi", {}, name), ward && t("slip.ward", { ward })),
         h("p", {}, site),
         h(
           "ul",

@@ -4,12 +4,20 @@ import { test } from "node:test";
 import { controlsCutOff, phoneScreen, screenshot } from "./browser.js";
 import { openConsole, press } from "./operator.js";
 import { eventually, Site } from "./site.js";
+import { commandLinePhone } from "./ward.js";
 
 test("headquarters has the site's counts, and is told when they may be old", async (t) => {
   const site = await Site.found();
   const mirror = Object.assign(new Site(), { kit: site.kit, authority: site.authority });
   t.after(() => mirror.destroy().then(() => site.destroy()));
+  for (const name of ["amal", "bea", "chen"]) {
+    const phone = await commandLinePhone(site, name);
+    t.after(() => phone.kill());
+  }
+  // As on any real site, the mirror's key is not on its disk.
+  await eventually(() => assert.ok(!JSON.parse(site.run("status", "--json")).role.key_on_disk));
   await mirror.serve("--kit", site.kit, "--peer", site.url, "--mirror");
+  await eventually(() => assert.ok(!JSON.parse(mirror.run("status", "--json")).role.key_on_disk));
   for (const key of ["P-1", "P-2"]) {
     const body = { name: key, sex: "female", age: "30", admit: true, at: "2026-03-01T12:00:00Z" };
     await site.api("writes", { type: "patient", key, kind: "register", body });

@@ -149,7 +149,7 @@ test("with no server at either site, one app refers and another takes in, in Ara
   await receiver.sees(/Sent by Amina\. Signed by a phone that calls itself theatre/);
   await assertFits(receiver.page, "received-en");
   assert.equal(await receiver.page.locator(".order").count(), 0);
-  await receiver.record("Continue it", {}, /This phone|No server/);
+  await receiver.record("Continue it", {});
   await receiver.page
     .locator(".order")
     .getByText(/Last given/)

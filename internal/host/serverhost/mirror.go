@@ -62,7 +62,7 @@ func (h *Host) ReadCopy(ctx context.Context) (held MirrorCopy, _ error) {
 	if err := current.mirror.Flush(ctx); err != nil {
 		return held, err
 	}
-	ownKey := func(trust.Server) (unlock.Key, error) { return h.folder.Identity.DiskKey(), nil }
+	ownKey := func(trust.Server) (unlock.Key, error) { return h.folder.Identity.UnlockKey(), nil }
 	held.Stopped, err = ReadStopped(h.Dir(), ownKey, h.cfg.Server.Care)
 	return held, err
 }

@@ -31,12 +31,12 @@ type cable struct {
 	sent   atomic.Int64 // bytes, by whichever end dialled
 }
 
-type countedConn struct {
+type meteredConn struct {
 	net.Conn
 	sent *atomic.Int64
 }
 
-func (c countedConn) Write(b []byte) (int, error) {
+func (c meteredConn) Write(b []byte) (int, error) {
 	c.sent.Add(int64(len(b)))
 	return c.Conn.Write(b)
 }
@@ -52,7 +52,7 @@ func (c *cable) connect(ctx context.Context, network, address string) (net.Conn,
 		return nil, err
 	}
 	c.conns = append(c.conns, conn)
-	return countedConn{conn, &c.sent}, nil
+	return meteredConn{conn, &c.sent}, nil
 }
 
 func (c *cable) pull(pulled bool) {

@@ -24,7 +24,12 @@ export function receivedSection(chart) {
       ),
     );
   return [
-    h("p", { class: complete ? "lacks" : "lacks caution" }, text),
+    h(
+      "details",
+      { class: complete ? "lacks" : "lacks caution", open: offers.length > 0 },
+      h("summary", {}, t(complete ? "referral.came_with" : "referral.came_with_part")),
+      text,
+    ),
     section(t("referral.offers"), offers.map(card)),
   ];
 }
