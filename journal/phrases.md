@@ -22,7 +22,7 @@ In a profile of one line of vital signs, wording is a sixth of the time, and mak
 
 ## Wrong guesses
 
-- We expected `clinic` to shrink by hundreds of lines. A sentence and its code take one line each, so it shrank by a few dozen.
+- We expected `clinic` to shrink by hundreds of lines. A sentence and its code take one line each, so it grew by eight.
 - We first looked up stored words with no field. "left" is both a side and a way of leaving, and no other language has one word for the two.
 - Isolating each part for right-to-left text put brackets the wrong way round. Only the run of a person's own text is isolated now, with a leading decimal point kept inside, so that ".5 mg" cannot read as 5.
 

@@ -65,6 +65,7 @@ after(async () => {
 test("the commands carry a record, which counts once and is in no daily count", async () => {
   const file = join(field.folder, "yusuf.referral");
   const code = field.run("refer", "--patient", "P-2", "--out", file).split("\n").at(-1) ?? "";
+  assert.match(field.run("access"), /P-2.*referral/);
   assert.ok(!readFileSync(file).includes("Yusuf"));
   const counts = async () => (({ rows, uncounted }) => ({ rows, uncounted }))(await base.api("report"));
   const untouched = await counts();

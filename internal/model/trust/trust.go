@@ -30,7 +30,7 @@ const (
 	ForHandover     Purpose = "lifeboat 1 handover\n"
 	ForShare        Purpose = "lifeboat 1 share\n"
 	ForArchive      Purpose = "lifeboat 1 archive\n"
-	ForReferral    Purpose = "lifeboat 1 referral\n"
+	ForReferral     Purpose = "lifeboat 1 referral\n"
 	ForStretch      Purpose = "lifeboat 1 stretch\n"
 	ForPeerProof    Purpose = "lifeboat 1 peer proof\n"
 	ForHolding      Purpose = "lifeboat 1 holding\n"

@@ -21,6 +21,10 @@ import (
 // logged puts a token's use of a route in the access log.
 func (a *api) logged(action access.Action, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if a.backend.Role().Mirror { // it can add nothing to the site's log, and answers only for the daily report
+			a.log.Info("a token reads from this mirror", "path", r.URL.Path)
+			return next(w, r)
+		}
 		if err := a.peek(r.Context(), func(s *server.Server) { s.LogReading(action, event.Entity{}, prefix+r.URL.Path) }); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/cases"
@@ -130,6 +131,10 @@ func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (ma
 	contents, err := referral.Gather(site.Site, signer.Site, patient, cover)
 	if err == nil {
 		made, err = referral.Seal(contents, signer)
+	}
+	if err == nil {
+		chart := event.Entity{Type: record.PatientType, Key: made.Wristband}
+		err = backend.Do(ctx, func(s *server.Server) { s.LogAccess(access.Exported, chart, "referral") })
 	}
 	english.Fill(&made)
 	return made, badIfRefused(err)

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/trust"
@@ -74,7 +75,7 @@ func (g *gatherer) ownRecords() (records record.History) {
 	another := func(key string) bool { return !slices.Contains(p.Keys, key) }
 	for _, r := range p.Timeline {
 		switch {
-		case r.Struck:
+		case r.Struck || restricted.Is(r.WrittenKind()):
 		case r.Missing:
 			g.lacksIf(true, LacksRecords)
 		case !r.Movable() && !r.Stops():

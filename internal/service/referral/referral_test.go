@@ -162,6 +162,7 @@ func TestAFileHoldsNothingOfAnotherPatient(t *testing.T) {
 	from.Write(1, "P", "correction", `{"target":"%s","reason":"meant for OTHER"}`, slip)
 	moved := from.Write(1, "P", "allergy", `{"substance":"OTHER's nuts"}`)
 	from.Write(1, "P OTHER", "split", `{"into":"OTHER","records":["%s"]}`, moved)
+	from.Write(1, "P", record.KindRestrictedNote, `{"encrypted":"for no OTHER site"}`)
 	from.expect("complete so far", from.refer("P").Cover.Complete, true)
 
 	from.Write(1, "P OTHER", "note", `{"text":"came with OTHER"}`)

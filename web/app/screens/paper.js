@@ -5,6 +5,7 @@ import { say, t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { open, printAfresh } from "../navigation.js";
 import { button, section } from "../parts.js";
+import { mayWrite } from "../role.js";
 import { dated, inFull, siteNow } from "../time.js";
 import { alertText, capital, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
@@ -146,7 +147,7 @@ export function paperScreen(key) {
     const notes = paper.earlier_notes > 0 ? t("paper.latest_notes") : t("paper.notes");
     return [
       button(t("paper.print"), printAfresh, "primary wide"),
-      button(t("referral.send"), () => open(referScreen(key)), "wide"),
+      mayWrite() && button(t("referral.send"), () => open(referScreen(key)), "wide"),
       h(
         "article",
         { class: "paper" },
