@@ -27,8 +27,8 @@ const (
 	// The newest segment is packed again with each new entry, until it has this many.
 	segmentEntries = 64
 	// A block ends at either of these sizes, and is then packed as one segment.
-	blockEntries = 4096
-	blockBytes   = 512 << 10
+	blockEntries = 16384
+	blockBytes   = 900 << 10 // so that it fits in a message, even if nothing in it compresses
 	// mostUnnumbered bounds the entries that wait in memory for a term.
 	mostUnnumbered = 1 << 16
 )
@@ -55,8 +55,8 @@ type block struct {
 	first   event.Position // the number of its first entry
 	entries []access.Entry
 	bytes   int
-	stored  int // how many of them are on the shelf
-	settled int // how many are in segments that will grow no more
+	stored  int   // how many of them are on the shelf
+	starts  []int // the index at which each of those segments begins
 }
 
 // New makes a log that has not yet read its store.
@@ -81,7 +81,7 @@ func (l *Log) Add(e access.Entry) {
 // AddUnlessRepeat is Add for a reading that may be made over and over.
 func (l *Log) AddUnlessRepeat(e access.Entry) {
 	if !l.repeats.IsRepeat(e.Bounded()) {
-		l.Add(e)
+		l.Add(e.ToTheMinute())
 	}
 }
 
@@ -102,13 +102,24 @@ func (l *Log) Store(term event.Term) event.Span {
 	}
 	l.unnumbered = nil
 	if b.stored < len(b.entries) {
-		l.packFrom(b.settled)
-		b.stored = len(b.entries)
-	}
-	if b.stored-b.settled >= segmentEntries {
-		b.settled = b.stored
+		l.packFrom(b.nextSegment())
 	}
 	return event.Span{Term: term, From: 1, To: b.last()}
+}
+
+// nextSegment returns the index at which the segment of the new entries begins. It takes in each earlier segment that is
+// small, or no larger than itself. So a block is always in a few segments, which compress well even if its term ends early.
+func (b *block) nextSegment() (start int) {
+	start = b.stored
+	for len(b.starts) > 0 {
+		earlier := b.starts[len(b.starts)-1]
+		if start-earlier > max(segmentEntries, len(b.entries)-start) {
+			break
+		}
+		start, b.starts = earlier, b.starts[:len(b.starts)-1]
+	}
+	b.starts, b.stored = append(b.starts, start), len(b.entries)
+	return start
 }
 
 // last is the number of the newest entry.

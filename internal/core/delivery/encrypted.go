@@ -18,7 +18,7 @@ func (m Message) encrypted(key *run.Key) Message {
 			return nil, err
 		}
 		switch built := built.(type) {
-		case *wire.Shares, *wire.Seals, *wire.AskSample, *wire.Plan, *wire.Synced, *wire.Directory, *wire.Safe, *wire.Placed:
+		case *wire.Shares, *wire.Seals, *wire.AskSample, *wire.Plan, *wire.Synced, *wire.Directory, *wire.Safe, *wire.Placed, *wire.Anchored:
 			return built, nil
 		case *wire.Runs:
 			if key != nil {

@@ -65,7 +65,7 @@ func (p *Phone) LogAccess(now clock.Now, action access.Action, chart event.Entit
 // LogReading is LogAccess, unless the user has lately read the same thing.
 func (p *Phone) LogReading(now clock.Now, action access.Action, chart event.Entity, detail string) {
 	if e := p.accessEntry(now, p.User(), action, chart, detail); !p.accessLog.repeats.IsRepeat(e) {
-		p.storeAccess(e)
+		p.storeAccess(e.ToTheMinute())
 	}
 }
 

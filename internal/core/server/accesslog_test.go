@@ -47,7 +47,7 @@ func TestTheAccessLogOutlivesTheServerAndThePhoneThatMadeIt(t *testing.T) {
 	s, phones := withRoles(t, strings.Fields("a b c d e f g"), "driver", "cook")
 	s.allergy(phones[1])
 	reader := phones[0]
-	const readings = 4200 // more than one block
+	const readings = 17_000 // more than one block
 	s.putAway(reader)
 	s.openCharts(reader, 0, 300)
 	s.openCharts(reader, 0, 300)

@@ -65,7 +65,14 @@ func (e Entry) Bounded() Entry {
 	for _, name := range []*string{&e.Actor.Name, (*string)(&e.Action), &e.Chart.Type, &e.Chart.Key} {
 		*name = cut(*name, event.MaxName)
 	}
+	e.Time = max(e.Time, 0)
 	e.Detail = cut(e.Detail, MaxDetail)
+	return e
+}
+
+// ToTheMinute rounds the entry's time down. Routine readings are logged so, since their seconds would be a third of the log.
+func (e Entry) ToTheMinute() Entry {
+	e.Time -= e.Time % 60
 	return e
 }
 
@@ -73,7 +80,7 @@ func cut(text string, bytes int) string { return strings.ToValidUTF8(text[:min(l
 
 // RepeatWindow is how long one entry stands for the same person's further readings of the same thing.
 // journal/access-log.md has what other lengths cost.
-const RepeatWindow = 4 * time.Hour
+const RepeatWindow = 12 * time.Hour
 
 // mostRemembered bounds the memory of a Repeats. Forgetting only logs a reading again.
 const mostRemembered = 1 << 15

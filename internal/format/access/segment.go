@@ -41,58 +41,98 @@ type deed struct {
 	Detail string
 }
 
-// columns is a segment's entries, sorted by actor and time. Each actor, chart and deed is written once, and the entries
+// columns is a segment's entries, sorted by actor and chart. Each actor, chart and deed is written once, and the entries
 // refer to them by uvarints.
 type columns struct {
 	_      struct{} `cbor:",toarray"`
 	Label  Label
 	Actors []Actor
-	Charts [][2]string
-	Deeds  []deed
-	Start  int64
-	// Counts is how many entries each actor has. Times is each entry's distance from the actor's last, or from Start.
-	Counts, Times, ChartOf, DeedOf []byte
+	// Types and Keys together are the list of charts.
+	Types, Keys []string
+	Deeds       []deed
+	Start       int64  // the start of the earliest entry's minute
+	Counts      []byte // how many entries each actor has
+	// For each entry: the distance from the actor's last chart in that list, the place in Deeds, and the time since Start.
+	ChartSteps, DeedOf, Seconds, Minutes []byte `cbor:"-"`
+}
+
+// encode deflates the lists and each long column separately, so that each has a code that suits it.
+func (c *columns) encode() []byte {
+	parts := [][]byte{pack.Encode(c), c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes}
+	for i, part := range parts {
+		parts[i] = pack.Deflate(part)
+	}
+	return pack.Encode(parts)
+}
+
+func (c *columns) decode(data []byte) (err error) {
+	var parts [5][]byte
+	if err := pack.Decode(data, &parts); err != nil {
+		return err
+	}
+	for i, part := range parts {
+		if parts[i], err = pack.Inflate(part, maxInflated); err != nil {
+			return err
+		}
+	}
+	c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes = parts[1], parts[2], parts[3], parts[4]
+	return pack.Decode(parts[0], c)
 }
 
 func compareActors(a, b Actor) int {
 	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Phone, b.Phone), cmp.Compare(strconv.FormatBool(a.Verified), strconv.FormatBool(b.Verified)))
 }
 
-// table lists the different values that some entries have, in order, and gives each entry's place in that list.
-func table[T comparable](entries []Entry, of func(Entry) T, compare func(a, b T) int) (values []T, places []byte) {
-	met := map[T]bool{}
+func chartOf(e Entry) [2]string { return [2]string{e.Chart.Type, e.Chart.Key} }
+func deedOf(e Entry) deed       { return deed{Action: e.Action, Detail: e.Detail} }
+
+func compareCharts(a, b [2]string) int { return slices.Compare(a[:], b[:]) }
+func compareDeeds(a, b deed) int {
+	return cmp.Or(cmp.Compare(a.Action, b.Action), cmp.Compare(a.Detail, b.Detail))
+}
+
+// table lists the different values that some entries have, in order, and gives each one's place in that list.
+func table[T comparable](entries []Entry, of func(Entry) T, compare func(a, b T) int) (values []T, places map[T]uint64) {
+	places = map[T]uint64{}
 	for _, e := range entries {
-		met[of(e)] = true
+		places[of(e)] = 0
 	}
-	values = slices.SortedFunc(maps.Keys(met), compare)
-	for _, e := range entries {
-		place, _ := slices.BinarySearchFunc(values, of(e), compare)
-		places = binary.AppendUvarint(places, uint64(place))
+	values = slices.SortedFunc(maps.Keys(places), compare)
+	for i, value := range values {
+		places[value] = uint64(i)
 	}
 	return values, places
 }
 
 // Pack makes a segment of one or more entries.
 func Pack(key trust.SharedKey, label Label, entries []Entry) Segment {
-	byTime := func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) }
-	entries = slices.Clone(entries)
-	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Or(compareActors(a.Actor, b.Actor), byTime(a, b)) })
-	c := columns{Label: label, Start: slices.MinFunc(entries, byTime).Time}
-	c.Charts, c.ChartOf = table(entries, func(e Entry) [2]string { return [2]string{e.Chart.Type, e.Chart.Key} },
-		func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
-	c.Deeds, c.DeedOf = table(entries, func(e Entry) deed { return deed{Action: e.Action, Detail: e.Detail} },
-		func(a, b deed) int { return cmp.Or(cmp.Compare(a.Action, b.Action), cmp.Compare(a.Detail, b.Detail)) })
-	for len(entries) > 0 {
-		actor, last, count := entries[0].Actor, c.Start, uint64(0)
-		for ; len(entries) > 0 && entries[0].Actor == actor; entries = entries[1:] {
-			c.Times = binary.AppendUvarint(c.Times, uint64(entries[0].Time-last))
-			last = entries[0].Time
-			count++
-		}
-		c.Actors = append(c.Actors, actor)
-		c.Counts = binary.AppendUvarint(c.Counts, count)
+	earliest := slices.MinFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
+	charts, chartPlaces := table(entries, chartOf, compareCharts)
+	deeds, deedPlaces := table(entries, deedOf, compareDeeds)
+	c := columns{Label: label, Deeds: deeds, Start: earliest.ToTheMinute().Time}
+	for _, chart := range charts {
+		c.Types, c.Keys = append(c.Types, chart[0]), append(c.Keys, chart[1])
 	}
-	return Segment{Label: label, Data: key.Encrypt(nil, pack.Deflate(pack.Encode(c)))}
+	byActor := map[Actor][]Entry{}
+	for _, e := range entries {
+		byActor[e.Actor] = append(byActor[e.Actor], e)
+	}
+	c.Actors = slices.SortedFunc(maps.Keys(byActor), compareActors)
+	for _, actor := range c.Actors {
+		own := byActor[actor]
+		slices.SortStableFunc(own, func(a, b Entry) int { return compareCharts(chartOf(a), chartOf(b)) })
+		c.Counts = binary.AppendUvarint(c.Counts, uint64(len(own)))
+		var last uint64
+		for _, e := range own {
+			chart, since := chartPlaces[chartOf(e)], uint64(e.Time-c.Start)
+			c.ChartSteps = binary.AppendUvarint(c.ChartSteps, chart-last)
+			c.DeedOf = binary.AppendUvarint(c.DeedOf, deedPlaces[deedOf(e)])
+			c.Seconds = binary.AppendUvarint(c.Seconds, since%60)
+			c.Minutes = binary.AppendUvarint(c.Minutes, since/60)
+			last = chart
+		}
+	}
+	return Segment{Label: label, Data: key.Encrypt(nil, c.encode())}
 }
 
 // Entries opens a segment with whichever of some keys fits. They come sorted by actor, and not by number.
@@ -103,8 +143,7 @@ func (s Segment) Entries(keys []trust.SharedKey) ([]Entry, error) {
 			continue
 		}
 		var c columns
-		plain, err := pack.Inflate(packed, maxInflated)
-		if err == nil && pack.Decode(plain, &c) == nil && c.Label == s.Label {
+		if c.decode(packed) == nil && c.Label == s.Label {
 			return c.entries()
 		}
 	}
@@ -121,16 +160,16 @@ func (c *columns) entries() (entries []Entry, err error) {
 		return n
 	}
 	for _, actor := range c.Actors {
-		at := c.Start
+		var chart uint64
 		for range next(&c.Counts) {
-			at += int64(next(&c.Times))
-			chart, deed := next(&c.ChartOf), next(&c.DeedOf)
-			if err != nil || chart >= uint64(len(c.Charts)) || deed >= uint64(len(c.Deeds)) {
+			chart += next(&c.ChartSteps)
+			deed, at := next(&c.DeedOf), c.Start+int64(60*next(&c.Minutes)+next(&c.Seconds))
+			if err != nil || chart >= uint64(min(len(c.Types), len(c.Keys))) || deed >= uint64(len(c.Deeds)) {
 				return nil, ErrUnreadable
 			}
 			entries = append(entries, Entry{
 				Time: at, Actor: actor, Action: c.Deeds[deed].Action, Detail: c.Deeds[deed].Detail,
-				Chart: event.Entity{Type: c.Charts[chart][0], Key: c.Charts[chart][1]},
+				Chart: event.Entity{Type: c.Types[chart], Key: c.Keys[chart]},
 			})
 		}
 	}

@@ -45,7 +45,7 @@ function found({ entries, more, missing, away }) {
     h("h2", { role: "status" }, `${more ? "The newest " : ""}${count(rows.length, "line")} of the log`),
     missing > 0 && h("p", { class: "problem" }, `Lines that have not come back from the phones: ${number(missing)}.`),
     away.length > 0 && h("p", { class: "warn" }, `These phones are not connected, and may have more: ${some(away)}.`),
-    h("p", { class: "quiet" }, `One line stands for the same reading over the next four hours. ${zoneNote()}`),
+    h("p", { class: "quiet" }, `One line stands for the same reading over the next twelve hours. ${zoneNote()}`),
     rows.length > 0 && table(["When", "Who", "On", "What", "Chart", "Detail"], rows),
   ];
 }
