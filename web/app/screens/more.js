@@ -1,7 +1,6 @@
 // This phone's own state and settings.
 import { fill, h } from "../../common/dom.js";
 import { say, t } from "../../common/messages.js";
-import { saveFile } from "../../common/save.js";
 import { beep, screenMaySleep } from "../alarm.js";
 import { call } from "../engine.js";
 import { updateReady, version } from "../install.js";

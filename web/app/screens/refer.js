@@ -1,10 +1,10 @@
 // Making the file that takes a patient's record to another site. It needs no server.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
-import { saveFile } from "../../common/save.js";
 import { carer } from "../carer.js";
 import { call } from "../engine.js";
 import { button } from "../parts.js";
+import { saveFile } from "../shell.js";
 import { currentSite } from "../sites.js";
 import { dotted } from "../words.js";
 /** @import { Screen } from "../navigation.js" */
