@@ -18,3 +18,6 @@ A wristband that is in use is confirmed with another button, so that no double t
 | Fold them while the screen is in use | Chosen. The screen opens at once, says how many charts are not counted, and fills in. |
 
 The queues first used the board's order, with flags. But a phone has no vital signs of other wards, so two phones would have shown two queues. They now go by triage alone.
+
+**The board was too slow.** At Ridgeback's size, with the CPU slowed four times on a busy machine, its 40 rows with flags took a median of 552 ms to open, and 1,094 ms in Arabic.
+The profile showed layout, and 140 KB of rows from the engine. It now asks for eight rows, which is 10 KB, and adds more as it is scrolled.

@@ -12,6 +12,7 @@ import { reason } from "./words.js";
  * @typedef {object} Screen
  * @property {string} title
  * @property {() => Child | Promise<Child>} draw
+ * @property {(screen: Element) => void} [drawn] Called once a drawing is on the page.
  * @property {boolean} [live] It is drawn again when the records change.
  * @property {number} [restMs] How long to leave between those drawings, for a screen that is slow to draw.
  * @property {Entity} [focus] It is a form about this chart.
@@ -112,6 +113,7 @@ async function show() {
   part("tabs").hidden = Boolean(screen.focus);
   if (screen.focus) fill(part("receipt")); // under a new form, the last one's "Recorded" would mislead
   part("screen").scrollTo(0, 0);
+  screen.drawn?.(part("screen"));
 }
 
 /**
@@ -138,6 +140,7 @@ function redraw(drawn) {
   const offsets = scrollers().map((scroller) => scroller.scrollLeft);
   fill(part("screen"), drawn);
   for (const [i, scroller] of scrollers().entries()) scroller.scrollLeft = offsets[i] ?? 0;
+  current()?.drawn?.(part("screen"));
 }
 
 /** Prints the screen. Paper cannot catch up, so it is drawn again first. */

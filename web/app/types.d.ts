@@ -378,6 +378,7 @@ export interface Calls {
   work(how: { visible: boolean; focus?: Entity }): Status;
   reportItems(): ReportItem[];
   board(): Row[];
+  boardTop(rows: number): { rows: Row[]; to_sort: Row[]; patients: number };
   due(which: { kind: string; rows: number }): { rows: DueRow[]; more: number; counts: Record<string, number> };
   find(text: string): Found;
   checkWard(ward: string): { staffed: boolean; wards: string[] };

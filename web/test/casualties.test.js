@@ -106,6 +106,17 @@ test("a mass casualty", async (t) => {
     await gate.sees("Waiting for 3 hours");
   });
 
+  await t.test("a long board shows the rest of its patients as it is scrolled", async () => {
+    for (let bed = 10; bed < 40; bed++)
+      await site.api("writes", { type: "patient", key: `L-${bed}`, kind: "register", body: { ward: "A", bed } });
+    await ward.press("Ward");
+    await ward.sees("31 patients");
+    await eventually(async () => {
+      await ward.page.locator("#screen").evaluate((screen) => screen.scrollTo(0, screen.scrollHeight));
+      assert.equal(await ward.page.locator(".row").count(), 31);
+    });
+  });
+
   await t.test("it goes on with no server, in English, Ukrainian and Arabic", async () => {
     await site.stop();
     await gate.sees(/No server/);

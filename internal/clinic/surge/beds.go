@@ -25,6 +25,7 @@ const mostBeds = 10_000
 type Ward struct {
 	Name string
 	Beds []string
+	keys []stays.Place // of the Beds
 }
 
 // BedKey gives the form in which beds are compared.
@@ -49,10 +50,12 @@ func ParseBeds(table string) (wards []Ward, err error) {
 		ward := Ward{Name: strings.TrimSpace(name)}
 		for item := range strings.FieldsFuncSeq(items, func(r rune) bool { return strings.ContainsRune(",;،", r) }) {
 			for _, bed := range bedsIn(strings.TrimSpace(words.PlainDigits(item))) {
-				if listed[BedKey(ward.Name, bed)] {
+				key := BedKey(ward.Name, bed)
+				if listed[key] {
 					return nil, fmt.Errorf("line %d: bed %.40s is listed twice", number, bed)
 				}
-				listed[BedKey(ward.Name, bed)] = true
+				listed[key] = true
+				ward.keys = append(ward.keys, key)
 				ward.Beds = append(ward.Beds, bed)
 			}
 			if len(listed) > mostBeds {

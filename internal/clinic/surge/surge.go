@@ -64,7 +64,7 @@ func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
 		if s.Discharged != "" || len(s.Stays) == 0 {
 			continue
 		}
-		if BedOf(*s).Bed == "" {
+		if cmp.Or(s.Home, &s.Place).Bed == "" {
 			o.Waiting = append(o.Waiting, queued(s, s.Stays[len(s.Stays)-1].Arrived, s.Complaint))
 		}
 		for _, task := range s.Open.Recorded {
@@ -117,24 +117,27 @@ func freeBeds(patients []*clinic.Summary, wards []Ward) []FreeBeds {
 		if s.Discharged != "" {
 			continue
 		}
-		occupants[BedOf(*s)]++
-		inWard[stays.WardKey(cmp.Or(s.Home, &s.Place).Ward)]++
+		own := cmp.Or(s.Home, &s.Place)
+		key := BedKey(own.Ward, own.Bed)
+		occupants[key]++
+		inWard[key.Ward]++
 		for _, place := range s.ClaimedBeds {
 			claimed[BedKey(place.Ward, place.Bed)] = true
 		}
 		for _, rival := range s.Rivals {
 			claimed[BedKey(rival.Place.Ward, rival.Place.Bed)] = true
 		}
-		claimed[BedKey(s.Place.Ward, s.Place.Bed)] = true
+		if s.Home != nil {
+			claimed[BedKey(s.Place.Ward, s.Place.Bed)] = true
+		}
 	}
 	all := []FreeBeds{}
 	for _, ward := range wards {
 		count := FreeBeds{Ward: ward.Name, Free: []string{}, Of: len(ward.Beds), Unplaced: inWard[stays.WardKey(ward.Name)]}
-		for _, bed := range ward.Beds {
-			key := BedKey(ward.Name, bed)
+		for i, key := range ward.keys {
 			count.Unplaced -= occupants[key]
 			if occupants[key] == 0 && !claimed[key] {
-				count.Free = append(count.Free, bed)
+				count.Free = append(count.Free, ward.Beds[i])
 			}
 		}
 		all = append(all, count)

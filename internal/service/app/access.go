@@ -35,7 +35,7 @@ func (a *App) logReading(method string, argument []byte) {
 		log(access.OpenedChart, unit(key()), "")
 	case "paper":
 		log(access.PrintedChart, patient(gjson.ParseBytes(argument).Str), "")
-	case "board", "units", "inbox", "find", "handover", "due", "overview":
+	case "board", "boardTop", "units", "inbox", "find", "handover", "due", "overview":
 		log(access.ReadList, event.Entity{}, method)
 	case "refer":
 		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogAccess(now, access.Exported, patient(key()), "referral") })

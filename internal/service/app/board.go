@@ -3,6 +3,7 @@ package app
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -305,22 +306,41 @@ type Row struct {
 	Hazards []string `json:"hazards,omitempty"`
 }
 
-func (a *App) rows() []Row {
-	rows := []Row{}
+func (a *App) rows() []Row { return a.boardTop(math.MaxInt).Rows }
+
+// A BoardTop is as much of the board as its screen has been scrolled to.
+type BoardTop struct {
+	Rows []Row `json:"rows"`
+	// ToSort has every patient with a record to file, however far down the board they are.
+	ToSort   []Row `json:"to_sort"`
+	Patients int   `json:"patients"`
+}
+
+func (a *App) boardTop(rows int) BoardTop {
 	board := a.wardBoard()
 	beds := byBed(board)
-	for _, s := range board {
-		row := Row{Summary: s, OpenAlerts: len(s.Alerts), SharesBed: len(beds[surge.BedOf(s)]) > 1}
-		for _, alert := range s.Alerts {
-			if alert.Hazard && !slices.Contains(row.Hazards, alert.Kind) {
-				row.Hazards = append(row.Hazards, alert.Kind)
-			}
+	top := BoardTop{Rows: []Row{}, ToSort: []Row{}, Patients: len(board)}
+	for i, s := range board {
+		if i < rows {
+			top.Rows = append(top.Rows, a.rowOf(s, len(beds[surge.BedOf(s)]) > 1))
 		}
-		row.Alerts = []record.Alert{}
-		row.Brief = s.Doubted(a.doubtOfDoses(s.Chains))
-		rows = append(rows, row)
+		if len(s.ToSort)+len(s.UnfiledDoses) > 0 {
+			top.ToSort = append(top.ToSort, a.rowOf(s, false))
+		}
 	}
-	return rows
+	return top
+}
+
+func (a *App) rowOf(s clinic.Summary, sharesBed bool) Row {
+	row := Row{Summary: s, OpenAlerts: len(s.Alerts), SharesBed: sharesBed}
+	for _, alert := range s.Alerts {
+		if alert.Hazard && !slices.Contains(row.Hazards, alert.Kind) {
+			row.Hazards = append(row.Hazards, alert.Kind)
+		}
+	}
+	row.Alerts = []record.Alert{}
+	row.Brief = s.Doubted(a.doubtOfDoses(s.Chains))
+	return row
 }
 
 // units gives the blood that is out of the cold store, and then the stock by group, soonest to expire first.

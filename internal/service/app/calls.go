@@ -85,6 +85,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.find))
 	case "chart":
 		return call(argument, sure(a.chart))
+	case "boardTop":
+		return call(argument, sure(a.boardTop))
 	case "overview":
 		return call(argument, sure(a.overview))
 	case "flowsheet":

@@ -20,6 +20,9 @@ type otherWards struct {
 	folded map[event.Entity]*clinic.Summary
 	stale  map[event.Entity]bool
 	wanted time.Time
+
+	bedTable string
+	beds     []surge.Ward // as that was read
 }
 
 // touch notes that a chart has changed.
@@ -67,8 +70,11 @@ type Overview struct {
 
 func (a *App) overview(rows int) Overview {
 	patients, uncounted := a.patientsInCare()
-	wards, _ := surge.ParseBeds(a.setting(roster.SettingBeds)) // it was checked when it was set
-	o := Overview{Overview: surge.Survey(patients, wards, a.siteNow()), Uncounted: uncounted}
+	if table := a.setting(roster.SettingBeds); table != a.others.bedTable {
+		a.others.bedTable = table
+		a.others.beds, _ = surge.ParseBeds(table) // it was checked when it was set
+	}
+	o := Overview{Overview: surge.Survey(patients, a.others.beds, a.siteNow()), Uncounted: uncounted}
 	o.AllWaiting, o.AllTheatre = len(o.Waiting), len(o.Theatre)
 	o.Waiting, o.Theatre = record.Head(o.Waiting, max(rows, 0)), record.Head(o.Theatre, max(rows, 0))
 	return o
@@ -78,8 +84,11 @@ func (a *App) overview(rows int) Overview {
 func (a *App) patientsInCare() (patients []*clinic.Summary, uncounted int) {
 	counted := map[string]bool{}
 	count := func(sum *clinic.Summary) {
-		if sum != nil && sum.OnBoard() && !counted[record.KeyOf(sum.Key)] {
-			counted[record.KeyOf(sum.Key)] = true
+		if sum == nil || !sum.OnBoard() {
+			return
+		}
+		if key := record.KeyOf(sum.Key); !counted[key] {
+			counted[key] = true
 			patients = append(patients, sum)
 		}
 	}
@@ -87,7 +96,9 @@ func (a *App) patientsInCare() (patients []*clinic.Summary, uncounted int) {
 		count(l.Patient)
 	}
 	last := a.others
-	a.others = otherWards{folded: map[event.Entity]*clinic.Summary{}, stale: map[event.Entity]bool{}, wanted: time.Now()}
+	a.others.folded = make(map[event.Entity]*clinic.Summary, len(last.folded))
+	a.others.stale = map[event.Entity]bool{}
+	a.others.wanted = time.Now()
 	for _, entity := range a.files().PatientsInUse() {
 		if a.board.shows(entity) {
 			continue

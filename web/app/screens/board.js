@@ -16,7 +16,9 @@ import { toSortCards } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Row } from "../types.js" */
 
-const rowsAtATime = 40;
+/** A screenful. Laying rows out is most of the time that the board takes to open, so the rest follow as it is scrolled. */
+const firstRows = 8;
+const rowsAtATime = 16;
 /** More would push the most urgent patients off the screen. */
 const sortedAtATime = 2;
 
@@ -52,17 +54,22 @@ function row(patient, ward) {
  * @returns {Screen}
  */
 export function boardScreen(ward) {
-  let shown = rowsAtATime;
+  let shown = firstRows;
   const showMore = () => {
     shown += rowsAtATime;
-    return refresh();
+    return refresh(true);
   };
+  const endInView = new IntersectionObserver(([end]) => {
+    if (!end?.isIntersecting) return;
+    endInView.disconnect();
+    void showMore();
+  });
   const draw = async () => {
     const { notice, nothing } = await listStanding();
-    const patients = await call("board");
+    const { rows, to_sort, patients } = await call("boardTop", shown);
     const toSort = [
-      ...patients.flatMap(toSortCards),
-      ...patients.flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key))),
+      ...to_sort.flatMap(toSortCards),
+      ...to_sort.flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key))),
     ];
     return [
       h(
@@ -75,12 +82,18 @@ export function boardScreen(ward) {
       ),
       section(t("board.to_sort"), toSort.slice(0, sortedAtATime)),
       toSort.length > sortedAtATime && empty(t("board.more_to_sort", { n: toSort.length - sortedAtATime })),
-      h("h2", {}, t("board.patients", { n: patients.length })),
+      h("h2", {}, t("board.patients", { n: patients })),
       notice,
-      ...patients.slice(0, shown).map((patient) => row(patient, ward)),
-      patients.length === 0 && nothing(t("board.nobody")),
-      patients.length > shown && button(t("board.show_more", { n: patients.length - shown }), showMore, "wide"),
+      ...rows.map((patient) => row(patient, ward)),
+      patients === 0 && nothing(t("board.nobody")),
+      patients > shown && button(t("board.show_more", { n: patients - shown }), showMore, "wide more"),
     ];
   };
-  return { title: wardName(ward) || t("board.all_wards"), live: true, draw };
+  /** @param {Element} screen */
+  const drawn = (screen) => {
+    endInView.disconnect();
+    const end = screen.querySelector(".more");
+    if (end) endInView.observe(end);
+  };
+  return { title: wardName(ward) || t("board.all_wards"), live: true, draw, drawn };
 }

@@ -60,7 +60,7 @@ await caughtUp(phone);
 console.log(await page.locator("h2").first().innerText());
 await measure("open a chart", 20, async (run) => {
   await phone.press("Ward");
-  return timeTap(page.locator("button.row").nth(run), ".heading");
+  return timeTap(page.locator("button.row").nth(run % 8), ".heading");
 });
 await measure("write shown as local, on a quiet site", 40, () => timeWrite(phone));
 const traffic = setInterval(() => writer.write(`${live.splice(0, 6).join("\n")}\n`), 100);

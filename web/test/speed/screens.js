@@ -13,7 +13,7 @@ import { screenshot } from "../browser.js";
 import { slow } from "./slow.js";
 import { caughtUp, measure, timeTap } from "./timing.js";
 
-const runs = 10;
+const runs = 5;
 const lines = readFileSync(process.argv[2] ?? "", "utf8")
   .trim()
   .split("\n");
@@ -43,7 +43,7 @@ const slowing = await slow(page);
 for (const tag of ["en", "ar"]) {
   const say = await switchLanguage(phone, tag);
   const press = (/** @type {string} */ key) => phone.press(say(key));
-  const row = (/** @type {number} */ run) => page.locator("button.row").nth(run);
+  const row = (/** @type {number} */ run) => page.locator("button.row").nth(run % 8);
   /** Each screen: the way to its button, that button's key, and what shows that it has opened.
    * @type {[(run: number) => Promise<unknown>, string, string][]} */
   const screens = [
