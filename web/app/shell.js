@@ -1,5 +1,5 @@
 // Prints, and saves files. A browser does both itself. Android's web view does neither, so there the app's shell does.
-import { h } from "../common/dom.js";
+import { saveFile as download } from "../common/save.js";
 
 /**
  * @typedef {object} Shell
@@ -24,7 +24,5 @@ export function saveFile(name, base64) {
     for (let at = 0; at < base64.length; at += partLength) shell.writePart(base64.slice(at, at + partLength), at === 0);
     return shell.saveAs(name);
   }
-  const text = atob(base64);
-  const bytes = new Uint8Array(text.length).map((_, i) => text.charCodeAt(i));
-  h("a", { href: URL.createObjectURL(new Blob([bytes])), download: name }).click();
+  download(name, base64);
 }

@@ -54,7 +54,7 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 				o.untoldPosts = append(o.untoldPosts, e.ID)
 			}
 		}
-	} else if record.TypeOf(entity) == record.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
+	} else if record.TypeOf(entity) == record.UnitType && o.patient != nil && len(o.related) > 0 {
 		o.patient = nil
 		changed = true
 	}
