@@ -57,9 +57,17 @@ type Pressed struct {
 	err   error
 }
 
+// Charts is where a publisher gets what goes into a snapshot.
+type Charts interface {
+	// InUse names the charts in use, as of some positions or later. It fails while they are being worked out.
+	InUse(read event.Spans) ([]event.Entity, bool)
+	// History is safe on any goroutine.
+	History() census.History
+}
+
 // Publish sends the waiting phones what they lack, and returns a job if something must be made first. They wait for
 // one making at most, though the history may have moved on again by its end.
-func (p *Publisher) Publish(charts func() census.History, send func(*clients.Session, []directory.Part)) func() Pressed {
+func (p *Publisher) Publish(wall int64, charts Charts, send func(*clients.Session, []directory.Part)) func() Pressed {
 	plan := directory.PlanFor(p.history.Extent, p.history.Ledger.Known(), p.history.Term())
 	withSnapshot := false
 	p.waiting.Serve(func(c *clients.Session) bool {
@@ -81,11 +89,18 @@ func (p *Publisher) Publish(charts func() census.History, send func(*clients.Ses
 	if len(p.waiting) == 0 {
 		return nil
 	}
-	return p.make(plan, withSnapshot, charts())
+	from := directory.Source{Care: p.care, Now: wall / 1000}
+	if withSnapshot {
+		var known bool
+		if from.InUse, known = charts.InUse(plan.Covers()); !known {
+			return nil
+		}
+	}
+	from.History, from.ChartsIn = charts.History(), p.history.Ledger.View().ChartsIn
+	return p.make(plan, withSnapshot, from)
 }
 
-func (p *Publisher) make(plan directory.Plan, snapshot bool, charts census.History) func() Pressed {
-	from := directory.Source{History: charts, ChartsIn: p.history.Ledger.View().ChartsIn, Care: p.care}
+func (p *Publisher) make(plan directory.Plan, snapshot bool, from directory.Source) func() Pressed {
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, p.stampedBy(span))
 	}

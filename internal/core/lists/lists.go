@@ -5,7 +5,7 @@
 // lists are made by adding a few new entries to the last. Package census has the format, and folds the charts.
 //
 // Its invariants:
-//  1. No list is made until a phone asks, and only one is being made at a time.
+//  1. No list is made until a phone or the directory asks, and only one is being made at a time.
 //  2. A list is given out only in the term that made it, and with the time at which it was last known to be right.
 //  3. A phone that asks for a fresh list gets one that has everything which the server had when it asked.
 //  4. The old lists that are kept, to send differences from, are bounded in number and in lines.
@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store"
 )
@@ -42,6 +43,7 @@ type Lister struct {
 	release string
 
 	askers []asker
+	wanted bool   // by a caller of InUse
 	number uint32 // of the last list that was begun
 
 	lists     []*census.List // the newest last
@@ -81,9 +83,24 @@ func (l *Lister) version() uint64 {
 	return l.history.Ledger.Version() + uint64(l.history.Roster.Vector().Len())
 }
 
-// Due reports whether a phone is waiting, and something can be done for it now.
+// InUse is the charts of a recent list that has read some positions. If there is no such list, one becomes due.
+func (l *Lister) InUse(now time.Duration, read event.Spans) (charts []event.Entity, ok bool) {
+	if !l.hasRecent(now) || len(read.Minus(l.basis.known)) > 0 {
+		l.wanted = true
+		return nil, false
+	}
+	for _, line := range l.newest().Lines {
+		charts = append(charts, line.Entity)
+	}
+	return charts, true
+}
+
+// Wanted reports whether the list that InUse lacked has yet to be made.
+func (l *Lister) Wanted() bool { return l.wanted }
+
+// Due reports whether anyone is waiting for a list, and something can be done for them now.
 func (l *Lister) Due(now time.Duration) bool {
-	return len(l.askers) > 0 && !l.taking && now >= l.restUntil
+	return (l.wanted || len(l.askers) > 0) && !l.taking && now >= l.restUntil
 }
 
 // An Answer is the newest list, for one phone.
@@ -98,7 +115,7 @@ type Answer struct {
 
 // Answers serves those who are waiting, if the newest list is recent and will do for them.
 func (l *Lister) Answers(now time.Duration) (answers []Answer) {
-	if !l.hasList() || now-l.checkedAt > listLasts {
+	if !l.hasRecent(now) {
 		return nil
 	}
 	l.askers = slices.DeleteFunc(l.askers, func(a asker) (done bool) {
@@ -132,6 +149,10 @@ func (l *Lister) answer(a asker) Answer {
 
 func (l *Lister) hasList() bool {
 	return len(l.lists) > 0 && l.newest().Header.Edition.Term == l.history.Term()
+}
+
+func (l *Lister) hasRecent(now time.Duration) bool {
+	return l.hasList() && now-l.checkedAt <= listLasts
 }
 
 func (l *Lister) newest() *census.List { return l.lists[len(l.lists)-1] }

@@ -53,6 +53,7 @@ func (l *Lister) Confirm(now time.Duration, b Basis) bool {
 	if !l.hasList() || !b.same(l.basis) {
 		return false
 	}
+	l.wanted = false
 	l.basis = b
 	l.checkedAt = now
 	return true
@@ -98,7 +99,7 @@ func (l *Lister) Renew(b Basis, from census.History) func() Taken {
 
 // Finish makes a new list the newest. After a failure it forgets every list, and rests before it starts again.
 func (l *Lister) Finish(now time.Duration, t Taken) {
-	l.taking = false
+	l.taking, l.wanted = false, false
 	if t.err != nil {
 		l.lists = nil
 		l.basis = Basis{}

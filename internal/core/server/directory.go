@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -182,10 +183,19 @@ func (s *Server) sendParts(c *session, parts []directory.Part) {
 func (s *Server) Publishing() bool { return s.directory.publisher.Busy() }
 
 func (s *Server) publish() {
-	if s.directory.publisher.Due() && !s.routineMustWait() {
-		start(s, s.directory.publisher.Publish(s.historyNow, s.sendParts))
+	if s.directory.publisher.Due() && !s.reads.lister.Wanted() && !s.routineMustWait() {
+		start(s, s.directory.publisher.Publish(s.clock.Wall(), listedCharts{s}, s.sendParts))
 	}
 }
+
+// listedCharts gives a snapshot the same charts as phones' lists have.
+type listedCharts struct{ s *Server }
+
+func (c listedCharts) InUse(read event.Spans) ([]event.Entity, bool) {
+	return c.s.reads.lister.InUse(c.s.now.Mono, read)
+}
+
+func (c listedCharts) History() census.History { return c.s.historyNow() }
 
 // Hurry has the pages that a chart lacks fetched ahead of others, because someone has opened it: whole, or only
 // their essentials. A chart in the snapshot needs none of its old pages, unless it is still wanted once the others in

@@ -209,3 +209,24 @@ func withAnUnmarkedAllergy(t *testing.T, care census.Care, left run.Parts) (earl
 	}
 	return chart.Early != nil, slices.ContainsFunc(chart.Entries, func(e event.Entry) bool { return e.Kind == "Allergy" && e.Body != nil })
 }
+
+func TestAPatientInCareWithNoRecentRecordIsServedFromTheSnapshot(t *testing.T) {
+	s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
+	quiet := event.Entity{Type: "patient", Key: "quiet"}
+	must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{quiet}, Kind: "allergy", Body: []byte(`{}`)}))
+	for range longPages*shortPage - 1 {
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "note", Body: []byte(`{}`)}))
+		s.run(10 * time.Millisecond)
+		s.now.Wall += time.Hour.Milliseconds() / shortPage
+	}
+	s.syncAll()
+	s.replace()
+	var chart server.Chart
+	s.rebuildUntil(func() bool {
+		chart = must(s.server.EarlyChart(quiet, nil)())
+		return allergies(chart) == 1
+	})
+	if chart.Early == nil || chart.Early.FromSnapshot != 1 {
+		t.Errorf("the allergy waited for its page: %+v", chart.Early)
+	}
+}

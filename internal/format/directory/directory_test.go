@@ -115,7 +115,13 @@ func (h history) press(t *testing.T) directory.Press {
 		}
 		return kin, nil
 	}
-	from.Stamps = from.Read
+	from.Stamps, from.Now = from.Read, h[len(h)-1].Stamped
+	for _, e := range h {
+		if who := e.Entities[0]; !slices.Contains(from.InUse, who) {
+			use, _ := from.Care.NewJudge().Use(who, from.History)
+			from.InUse = append(from.InUse, use.Charts...)
+		}
+	}
 	press, err := directory.Press{}.Make(h.plan(), true, from, signer)
 	if err != nil {
 		t.Fatal("the parts were not made", err)
@@ -321,8 +327,14 @@ func TestPhonesRenewTheirSnapshotsAtDifferentPages(t *testing.T) {
 
 func TestAChartThatIsNoLongerWrittenLeavesTheSnapshot(t *testing.T) {
 	h := drawn(1)
-	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; listed || len(h.of(patient(2))) == 0 {
-		t.Error("a chart of the first pages alone is in the snapshot")
+	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; !listed {
+		t.Error("a chart of the first pages alone is not in the snapshot, though they are minutes old")
+	}
+	for i := range h {
+		h[i].Stamped *= 6 * 3600
+	}
+	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; listed {
+		t.Error("it is still there when they are weeks old")
 	}
 }
 

@@ -20,6 +20,9 @@ const (
 	// A snapshot is made again only once the history has grown by so many times its entries. That keeps the work a
 	// small share of the server's time, however many charts are in use.
 	remakeAfter = 4
+	// A chart in use is left out of the snapshot after so many seconds with no record. Otherwise the charts that nobody
+	// has closed would make it grow with the mission.
+	forgottenAfter = 14 * 24 * 3600
 )
 
 // A Plan is the parts that a history should have.
@@ -96,7 +99,9 @@ func (p Plan) renewalDue(held event.Position, phone event.PhoneID) bool {
 type Source struct {
 	census.History
 	ChartsIn func(page event.Span) ([]event.Entity, error)
-	Ends     []int64 // for each span that the plan's snapshot covers, a time by which all of it was stamped
+	Ends     []int64        // for each span that the plan's snapshot covers, a time by which all of it was stamped
+	InUse    []event.Entity // sorted
+	Now      int64          // in Unix seconds
 	Care     census.Care
 }
 
@@ -203,34 +208,8 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 // take makes the sections of a snapshot of the charts that are in use now.
 func (p Press) take(from Source) ([]*Snapshot, error) {
 	covers := p.plan.Covers()
-	judge := from.Care.NewJudge()
-	candidates, err := p.candidates(from)
-	if err != nil {
-		return nil, err
-	}
-	inUse := Snapshot{Charts: map[event.Entity][]event.Entry{}}
-	for entity := range candidates {
-		covered := false
-		_, err := from.Stamps(entity, func(stamps []event.Entry) []event.Entry {
-			covered = covered || slices.ContainsFunc(stamps, func(e event.Entry) bool { return covers.Has(e.Position) })
-			return stamps[:0]
-		})
-		if err != nil {
-			return nil, err
-		}
-		if !covered {
-			continue // the volumes say so
-		}
-		use, err := judge.Use(entity, from.History)
-		if err != nil {
-			return nil, err
-		}
-		for _, chart := range use.Charts {
-			inUse.Charts[chart] = nil
-		}
-	}
 	taken := []*Snapshot{{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}}
-	for _, entity := range inUse.Entities() {
+	for _, entity := range from.InUse {
 		spellings, err := from.Kin(entity)
 		if err != nil {
 			return nil, err
@@ -249,33 +228,20 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 	return taken, nil
 }
 
-// candidates is the charts in the newest pages. To judge every chart would be to read the whole history, and those
-// that nobody has closed would make the snapshot grow with the mission. One that is overlooked comes from its pages.
-func (p Press) candidates(from Source) (map[event.Entity]bool, error) {
-	candidates := map[event.Entity]bool{}
-	pages := p.plan.extent.Pages()
-	for _, page := range pages[max(0, len(pages)-VolumePages-1):] {
-		entities, err := from.ChartsIn(page)
-		if err != nil {
-			return nil, err
-		}
-		for _, entity := range entities {
-			candidates[entity] = true
-		}
-	}
-	return candidates, nil
-}
-
 // needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if
 // an essential one has no body, if the chart is not in order of position, or if they are too many for a snapshot.
+// It fails too if the chart has no covered entry, which the volumes will show, or has been forgotten.
 func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, ok bool, err error) {
 	ok = true
 	bodies := 0
+	covered := false
 	var last event.Position
+	var lastStamped int64
 	_, err = from.Read(entity, func(history []event.Entry) []event.Entry {
 		for _, e := range history {
 			ok = ok && !e.Position.Before(last) && fitsChartShare(len(entries), bodies)
-			last = e.Position
+			last, lastStamped = e.Position, e.Stamped
+			covered = covered || covers.Has(e.Position)
 			switch essential := census.Essential(from.Care, &e); {
 			case !ok || !covers.Has(e.Position):
 			case essential && e.Body == nil:
@@ -288,5 +254,5 @@ func needed(entity event.Entity, covers event.Spans, from Source) (entries []eve
 		}
 		return history[:0]
 	})
-	return entries, ok, err
+	return entries, ok && covered && lastStamped > from.Now-forgottenAfter, err
 }
