@@ -73,10 +73,22 @@ func (r *Replicator) copyToMirrors(made delivery.Sources, rebuilding bool) {
 	}
 	for _, h := range r.clients.Mirrors {
 		if c := h.Session; c != nil && c.Fenced && !c.Stalled {
+			r.nameToMirror(made, c)
 			r.sendCopies(made, c, delivery.Express, r.unmirrored, 0, false)
 		}
 	}
 	r.unmirrored = nil
+}
+
+// nameToMirror sends the index of the unnamed entries that a mirror's next copies pass over. A standby that took over
+// with only the later ones would have a gap that nothing could fill, though phones sent every write again.
+func (r *Replicator) nameToMirror(made delivery.Sources, c *clients.Session) {
+	owed := r.indexOwed(c, r.unmirrored)
+	if len(owed) > 0 {
+		r.lanes.Add(c, delivery.Express, delivery.Runs(wire.Runs{}, r.IndexRuns(made, owed)...))
+	}
+	k := r.keepers.Of(c)
+	k.named = k.named.Union(owed).Union(r.unmirrored).Intersect(r.naming.unnamed)
 }
 
 // copies is the cargo of whole entries.
