@@ -42,6 +42,7 @@ type Chart struct {
 	// HeldBack is set if a rebuild keeps some entries out of the chart. It finds them for a reader who reads the chain again.
 	HeldBack ledger.Doubter `json:"-"`
 
+	hidden  event.Spans   // the entries that a rebuild keeps out
 	seconds []event.Entry // later stamps of its events, which apply nothing
 }
 
@@ -137,7 +138,7 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 	doubtful := chart.Unnamed
 	if j.site.State == report.Rebuilding && chart.Unplaced {
 		chart.Entries = slices.DeleteFunc(held.Entries, func(e event.Entry) bool { return held.Unplaced.Has(e.Position) })
-		chart.HeldBack = held.UnplacedAmong
+		chart.HeldBack, chart.hidden = held.UnplacedAmong, held.Unplaced
 		holes = holes.Minus(held.Unplaced)
 		doubtful = j.extent // so it vouches for no position
 	}

@@ -22,7 +22,7 @@ func (s Source) EarlyReader(entity event.Entity, thin event.Thinner, since int64
 	}
 	return func() (Chart, error) {
 		chart, err := read()
-		if err != nil || !chart.Standing.Unsettled() || chart.Unplaced {
+		if err != nil || !chart.Standing.Unsettled() || chart.Unplaced && chart.HeldBack == nil {
 			return chart, err
 		}
 		return j.early(chart), nil
@@ -64,17 +64,19 @@ func (j earlyJudge) early(chart Chart) Chart {
 	}
 	early := Early{Since: time.Unix(j.since, 0).UTC()}
 	entries := chart.Entries
-	unnamed := chart.Unnamed
+	// An old page can come before the pages that link its authors' boots to later ones. Its entries are then held back, and
+	// count here as not having come, so that a chart which the snapshot gave is not taken away again.
+	unnamed, known := chart.Unnamed.Union(chart.hidden), j.known.Minus(chart.hidden)
 	// An earlier release's snapshot may lack an essential entry. It lends only once its pages are lost, and makes no chart early.
 	suits := j.snapshot.Suits(j.care)
 	usable := suits || chart.Standing.State != report.Rebuilding
-	if merged, lent, ok := j.snapshot.Lend(j.entity, entries, j.known, j.extent); ok && usable {
+	if merged, lent, ok := j.snapshot.Lend(j.entity, entries, known, j.extent); ok && usable {
 		entries = merged
 		chart.Spared = true
 		early.FromSnapshot = lent
 		unnamed = unnamed.Minus(j.snapshot.Covers.Intersect(j.old))
 	}
-	if len(unnamed.Minus(j.writtenOff)) > 0 {
+	if len(unnamed.Minus(j.writtenOff.Minus(chart.hidden))) > 0 {
 		return chart
 	}
 	for i := range entries {

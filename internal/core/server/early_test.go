@@ -36,7 +36,9 @@ func longMission(t *testing.T) *site {
 
 var shortPaged = server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}
 
-func (s *site) workLong() {
+func (s *site) workLong() { s.workLongWith(func() {}) }
+
+func (s *site) workLongWith(afterPage func()) {
 	for page := range longPages {
 		for i := range shortPage {
 			w := event.Write{Entities: []event.Entity{longStay}, Kind: "note", Body: fmt.Appendf(nil, `{"text":"%d"}`, i)}
@@ -49,6 +51,7 @@ func (s *site) workLong() {
 		}
 		s.run(100 * time.Millisecond)
 		s.now.Wall += time.Hour.Milliseconds()
+		afterPage()
 	}
 	s.syncAll()
 	s.replace()
@@ -228,5 +231,33 @@ func TestAPatientInCareWithNoRecentRecordIsServedFromTheSnapshot(t *testing.T) {
 	})
 	if chart.Early == nil || chart.Early.FromSnapshot != 1 {
 		t.Errorf("the allergy waited for its page: %+v", chart.Early)
+	}
+}
+
+func TestAnOldChartThatIsOpenedTakesNoChartInUseAway(t *testing.T) {
+	s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
+	s.workLongWith(func() { // the author restarts after each page
+		for conn, p := range s.conns {
+			if p == s.phones[0] {
+				delete(s.conns, conn)
+			}
+		}
+		s.phones[0] = must(phone.Open(s.stores[0], phone.Config{Random: s.random}))
+		s.connect(s.phones[0])
+	})
+	given, withOldPage := false, false
+	s.rebuildUntil(func() bool {
+		chart := must(s.server.EarlyChart(longStay, nil)())
+		if given && (chart.Early == nil && chart.Standing.Unsettled() || allergies(chart) != longPages) {
+			t.Fatalf("the chart was given, and then had %d allergies, as %+v", allergies(chart), chart.Early)
+		}
+		if given = given || chart.Early != nil; given {
+			s.server.Hurry(shortStay, true)
+		}
+		withOldPage = withOldPage || given && chart.Unplaced
+		return !chart.Standing.Unsettled()
+	})
+	if !withOldPage {
+		t.Error("no entry was ever held back")
 	}
 }
