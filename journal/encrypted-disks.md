@@ -33,7 +33,7 @@ The server's signing key had to be locked too, since it opens handover files and
 The key leaves the disk at three phones, the number that makes a write safe, and returns only at none. With one threshold, revoking a stolen phone at a site of three would have put the key back.
 After a mission's close it returns, on the day when the server is most likely to travel. The other choice was a server that nobody can restart, whose records die with the kit.
 
-To change the kit, the secret must change: `Keys` already replaces what a phone has, and a locked identity would need a box for each secret in use. That would also shut out old revoked phones.
+The secret changes [with the kit](changing-the-kit.md), which shuts out the phones that were revoked before.
 
 ## The browser
 

@@ -79,6 +79,15 @@ func (d *device) agreeTo(k *kit) {
 	d.app.fed()
 }
 
+// showRoster gives another phone this one's roster, as a peer does while there is no server.
+func (d *device) showRoster(l line) {
+	for _, other := range d.world.selected(l.options["to"]) {
+		d.world.record.Fail(other.app.engine.LearnRoster(d.app.engine.Roster().Beyond(other.app.engine.Roster().Vector())))
+		other.app.hangUp()
+		other.app.fed()
+	}
+}
+
 // issueKit has the server vouch for a kit, if enough phones have agreed. It reports whether they have.
 func (m *machine) issueKit(k *kit) bool {
 	if m.leader == nil || m.leader.paused > 0 || m.leader.core.PollKit(k.code()).Shortfall() != nil {

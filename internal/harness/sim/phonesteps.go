@@ -51,6 +51,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	"thief_changes_kit":          (*device).takeThiefsKit,
 	"thief_revokes_server":       (*device).takeThiefsRevocation,
 	"thief_opens_last_term":      (*device).takeThiefsLastTerm,
+	"phone_shows_roster":         (*device).showRoster,
 	"phone_forges":               (*device).forge,
 	"phone_forges_symbols":       (*device).spoilShares,
 	"phone_symbols_rot":          (*device).spoilShares,
