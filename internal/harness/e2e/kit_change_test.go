@@ -127,6 +127,11 @@ func TestAChangedKitRebuildsTheSiteAndTheOldOneMakesNoServer(t *testing.T) {
 	second.awaitLagging()
 	hasEachOnce(t, second.export(), phones...)
 	awaitSound(t, second.dir)
+
+	// An archive still stands alone.
+	signed := run(t, "checkpoint", "--data", second.dir)
+	archive := run(t, "export", "--data", second.dir, "--format", "archive")
+	run(t, "verify", "--archive", site.save("archive", archive), "--checkpoint", site.save("checkpoint", signed))
 }
 
 func TestALostKitIsChangedTwiceWhileAPhoneIsOff(t *testing.T) {

@@ -1,147 +1,90 @@
 package e2e
 
 import (
-	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
+	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	engine "lifeboat/internal/core/phone"
-	"lifeboat/internal/model/trust"
-	"lifeboat/internal/model/unlock"
-	"lifeboat/internal/service/rescue/bundle"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
 )
 
-// These tests play each row of the table of thefts in docs/encryption.md.
-
-const (
-	secretNote    = "assaulted at the checkpoint"
-	secretPatient = "WRIST-90210"
-	secretCarer   = "nurse-zawadi"
-)
-
-// A looted site has a server with a USB copy, a spare, a standby and five phones, and one note that must stay secret.
-type looted struct {
-	*site
-	first, spare *server
-	phones       []*phone
-}
-
-func newLootedSite(t *testing.T) looted {
-	site, first := newSite(t)
-	first.stop()
-	check(t, os.Mkdir(site.path("stick"), 0o700))
-	l := looted{site: site, first: site.serve("first", first.address(), "--copy", site.path("stick"))}
-	l.phones = site.enrol(l.first, secretCarer, "bea", "chen")
-	l.phones[0].writeSecret()
-	awaitAll("safe", l.phones...)
-	l.phones = append(l.phones, site.enrol(l.first, "dara", "eli")...)
-	l.first.awaitStick("current", 1)
-	l.spare = site.blank("spare", anyPort, "--peer", l.first.url)
-	l.spare.awaitCopy(1)
-	l.spare.awaitKeyOnDisk(false)
-	site.prepareStandby("standby")
-	return l
-}
-
-func (p *phone) writeSecret() {
-	p.input(fmt.Sprintf(`{"type":"patient","key":%q,"kind":"note","body":{"text":%q}}`, secretPatient, secretNote))
-}
-
-// showsNothing fails if the bytes or the name of any file in a folder have the note, its patient or its author, or any key that
-// would open them.
-func (s *site) showsNothing(name string, keys ...[]byte) {
-	s.t.Helper()
-	secrets := append([][]byte{[]byte(secretNote), []byte(secretPatient), []byte(secretCarer)}, keys...)
-	check(s.t, filepath.WalkDir(s.path(name), func(path string, _ fs.DirEntry, err error) error {
-		data, _ := os.ReadFile(path) // a folder has only its name
-		for _, secret := range secrets {
-			if bytes.Contains(append(data, strings.TrimPrefix(path, s.path(name))...), secret) {
-				s.t.Errorf("%s shows %q", path, secret)
-			}
-		}
-		return err
-	}))
-}
-
-// identityOf is a server's whole identity, as the kit opens it.
-func (s *site) identityOf(name string) *kit.Identity {
-	k, err := kit.Load(s.kit)
-	check(s.t, err)
-	id, err := folder.UnlockIdentity(s.path(name), folder.KeyFromKit(k))
-	check(s.t, err)
-	return id
-}
-
-// breakOpen puts a stopped server's key on its disk, as a thief could who had a phone too, or took the server while it ran.
-func (s *site) breakOpen(name string) {
-	check(s.t, s.identityOf(name).Save(filepath.Join(s.path(name), "identity")))
-}
-
-// keysOf is every key of a server's that opens or signs records.
-func (s *site) keysOf(name string) [][]byte {
-	id := s.identityOf(name)
-	disk, directory, unlock := id.DiskKey(), id.DirectoryKey(), id.UnlockKey()
-	return [][]byte{id.CopyKey[:], id.Server.Secret[:32], id.HandoverKey().Bytes(), disk[:], directory[:], unlock[:]}
-}
-
-// readsNote reports whether a command prints the note.
-func readsNote(args ...string) bool {
-	stdout, _, _ := try(args...)
-	return strings.Contains(stdout, secretNote)
-}
-
-func (s *site) revokeServer(at *server, name string) {
-	run(s.t, "revoke", "server", "--data", at.dir, "--kit", s.kit, fmt.Sprintf("%x", s.identityOf(name).Server.Cert.Key))
-}
-
-func TestAStolenServerSpareOrStandbyGivesNothing(t *testing.T) {
+// TestEachTheft plays each row of the table in docs/encryption.md. One note is written before the theft, and one after the
+// operator's answer. The thief looks for them in the bytes that he has, and with every command that could read those.
+func TestEachTheft(t *testing.T) {
 	t.Parallel()
-	for _, stolen := range []string{"first", "spare", "standby"} {
+	for stolen, play := range map[string]func(*testing.T){
+		"the server":           func(t *testing.T) { stealServer(t, "first") },
+		"a spare":              func(t *testing.T) { stealServer(t, "spare") },
+		"a standby":            func(t *testing.T) { stealServer(t, "standby") },
+		"the stick":            stealStick,
+		"the kit":              stealKit,
+		"a hub":                stealHub,
+		"a carer's phone":      func(t *testing.T) { stealPhone(t, "carer") },
+		"a reader's phone":     func(t *testing.T) { stealPhone(t, "reader") },
+		"a holder's phone":     func(t *testing.T) { stealPhone(t, "holder") },
+		"a rescue file":        stealRescueFile,
+		"a server and a phone": stealServerAndPhone,
+	} {
 		t.Run(stolen, func(t *testing.T) {
 			t.Parallel()
-			l := newLootedSite(t)
-			l.spare.kill()
-			l.first.kill()
-			secret := l.identityOf(stolen).Dealer().Secret
-			l.showsNothing(stolen, append(l.keysOf(stolen), secret[:])...)
-			refused(t, "--kit", "export", "--partial", "--data", l.path(stolen))
-			l.copyFolder("stick", "found")
-			away := l.serve(stolen, anyPort, "--copy", l.path("found"))
-			away.staysLocked()
-			refused(t, "waiting for its key", "export", "--partial", "--data", away.dir)
-			away.kill()
-
-			// Until it is revoked, it is a server like any other to a phone in reach.
-			back := l.serve(stolen, l.first.address())
-			back.awaitLog("the disk is unlocked")
-			back.kill()
-
-			replacement := l.blank("replacement", l.first.address())
-			replacement.await("whole", 1)
-			l.revokeServer(replacement, stolen)
-			write("safe", 1, l.phones...)
-			beside := l.serve(stolen, anyPort, "--peer", replacement.url)
-			beside.awaitLog("asks for its key has been revoked")
-			beside.staysLocked()
-			beside.kill()
-			replacement.kill()
-			back = l.serve(stolen, l.first.address())
-			l.phones[0].awaitLog("that server has been revoked")
-			back.staysLocked()
+			play(t)
 		})
 	}
 }
 
-func TestAStolenStickGivesNothingUnlessTheKitIsStolenToo(t *testing.T) {
-	t.Parallel()
+const laterNote = "hiding at the mission school"
+
+func (p *phone) writeLaterNote() {
+	p.input(fmt.Sprintf(`{"type":"patient","key":%q,"kind":"note","body":{"text":%q}}`, secretPatient, laterNote))
+	awaitAll("safe", p)
+}
+
+// readsOnlyTheEarlierNote fails unless a command prints the note from before the theft, and not the one from after the answer.
+func readsOnlyTheEarlierNote(t *testing.T, args ...string) {
+	t.Helper()
+	eventually(t, fmt.Sprintf("%q gives the earlier note", args), func() bool { return readsNote(args...) })
+	if strings.Contains(run(t, args...), laterNote) {
+		t.Errorf("%q gives the later note", args)
+	}
+}
+
+func stealServer(t *testing.T, stolen string) {
+	l := newLootedSite(t)
+	l.spare.kill()
+	l.first.kill()
+	secret := l.identityOf(stolen).Dealer().Secret
+	l.showsNothing(stolen, append(l.keysOf(stolen), secret[:])...)
+	refused(t, "--kit", "export", "--partial", "--data", l.path(stolen))
+	l.copyFolder("stick", "found")
+	away := l.serve(stolen, anyPort, "--copy", l.path("found"))
+	away.staysLocked()
+	refused(t, "waiting for its key", "export", "--partial", "--data", away.dir)
+	away.kill()
+
+	// Until it is revoked, it is a server like any other to a phone in reach.
+	back := l.serve(stolen, l.first.address())
+	back.awaitLog("the disk is unlocked")
+	back.kill()
+
+	replacement := l.blank("replacement", l.first.address())
+	replacement.await("whole", 1)
+	l.revokeServer(replacement, stolen)
+	write("safe", 1, l.phones...)
+	beside := l.serve(stolen, anyPort, "--peer", replacement.url)
+	beside.awaitLog("asks for its key has been revoked")
+	beside.staysLocked()
+	beside.kill()
+	replacement.kill()
+	back = l.serve(stolen, l.first.address())
+	l.phones[0].awaitLog("that server has been revoked")
+	back.staysLocked()
+}
+
+func stealStick(t *testing.T) {
 	l := newLootedSite(t)
 	stopAll(l.phones)
 	l.spare.kill()
@@ -158,45 +101,102 @@ func TestAStolenStickGivesNothingUnlessTheKitIsStolenToo(t *testing.T) {
 	eventually(t, "the kit opens the stick", func() bool { return readsNote("export", "--partial", "--data", withStick.dir) })
 }
 
-func TestAStolenPhoneGivesWhatItHoldsAndOpensAStolenServer(t *testing.T) {
-	t.Parallel()
+func stealKit(t *testing.T) {
 	l := newLootedSite(t)
-	l.phones[1].stop()
-	l.copyFolder("bea", "kept-offline")
-	l.showsNothing("bea", l.keysOf("first")...)
-	if !readsNote("phone", "export", "--partial", l.path("bea")) {
-		t.Fatal("a command-line phone's folder has its key, and should give what it holds")
+	l.spare.kill()
+	signedIn := l.first.signIn(l.kit)
+	his := l.blank("his", anyPort, "--peer", l.first.url, "--mirror")
+	his.awaitCopy(1)
+
+	stolen := l.changeKit(l.first, l.phones[:2]...)
+	l.first.awaitLagging()
+	l.phones[0].writeLaterNote()
+	l.first.awaitStick("current", 2)
+	l.first.awaitOldKitShutOut()
+	l.first.refusesKit(stolen, "has been replaced")
+	l.first.awaitAnswer("his sign-in has ended", signedIn, http.StatusUnauthorized)
+	another := l.serve("another", anyPort, "--kit", stolen, "--peer", l.first.url, "--mirror")
+	another.awaitLog("that is not a server of this site")
+	his.stop()
+	readsOnlyTheEarlierNote(t, "export", "--partial", "--data", his.dir, "--kit", stolen)
+
+	// He comes back for the server and the stick.
+	l.first.kill()
+	refused(t, "has been replaced", "export", "--partial", "--data", l.first.dir, "--kit", stolen)
+	check(t, os.Remove(l.path("first/identity")))
+	refused(t, "encrypted with another key", "serve", "--data", l.first.dir, "--listen", anyPort, "--kit", stolen)
+	withStick := l.serve("with-stick", l.first.address(), "--kit", stolen, "--copy", l.path("stick"))
+	for _, p := range l.phones {
+		p.awaitLog(oldKitRefused)
 	}
-	run(t, "revoke", "phone", "--data", l.first.dir, "bea")
-	l.runPhone("bea")
-	eventually(t, "the revoked phone has erased the note", func() bool { return !readsNote("phone", "export", "--partial", l.path("bea")) })
-	if !readsNote("phone", "export", "--partial", l.path("kept-offline")) {
+	readsOnlyTheEarlierNote(t, "export", "--partial", "--data", withStick.dir)
+}
+
+func stealPhone(t *testing.T, role string) {
+	site, first := newSite(t)
+	phones := site.enrol(first, secretCarer, "chen")
+	stolen := site.enrolAs(first, role, "bea")[0]
+	phones[0].writeSecret()
+	awaitAll("safe", phones[0]) // and so on the stolen phone
+	site.enrol(first, "dara", "eli")
+	write(map[string]string{"carer": "stamped", "reader": "refused", "holder": "refused"}[role], 1, stolen)
+	stolen.stop()
+	site.copyFolder("bea", "kept-offline")
+	site.showsNothing("bea", site.keysOf("first")...)
+	gives := func(name string, more ...string) bool {
+		return readsNote(append([]string{"phone", "export", "--partial", site.path(name)}, more...)...)
+	}
+	if !gives("bea", "--kit", site.kit) || gives("bea") != (role != "holder") {
+		t.Fatalf("the phone should have the note, and give it without the kit unless it is a holder's; it gives it: %v", gives("bea"))
+	}
+
+	run(t, "revoke", "phone", "--data", first.dir, "bea")
+	site.runPhone("bea")
+	phones[0].writeLaterNote()
+	eventually(t, "the revoked phone has erased the note", func() bool { return !gives("bea", "--kit", site.kit) })
+	if kept, _, _ := try("phone", "export", "--partial", "--kit", site.kit, site.path("bea")); strings.Contains(kept, laterNote) {
+		t.Error("the revoked phone was sent the later note")
+	}
+	if gives("kept-offline") != (role != "holder") {
 		t.Error("a revocation cannot reach a phone that stays away")
 	}
 
+	first.awaitKeyOnDisk(false)
+	first.kill()
+	check(t, site.openWithPhone("first", "kept-offline"))
+	eventually(t, "the erased phone opens no server", func() bool { return errors.Is(site.openWithPhone("first", "bea"), kit.ErrWrongKey) })
+}
+
+func stealServerAndPhone(t *testing.T) {
+	l := newLootedSite(t)
+	l.phones[4].stop()
+	l.spare.kill()
 	l.first.kill()
-	check(t, l.openWithPhone("first", "kept-offline"))
-	if err := l.openWithPhone("first", "bea"); !errors.Is(err, kit.ErrWrongKey) {
-		t.Errorf("with a phone that has erased itself, opening the server gave %v", err)
+	id, err := folder.UnlockIdentity(l.first.dir, l.keyFromPhone("eli"))
+	check(t, err)
+	check(t, id.Save(l.path("first/identity")))
+	readsOnlyTheEarlierNote(t, "export", "--partial", "--data", l.first.dir)
+
+	replacement := l.blank("replacement", l.first.address())
+	replacement.await("caught-up", 1)
+	run(t, "revoke", "phone", "--data", replacement.dir, "eli")
+	l.changeKit(replacement, l.phones[:2]...)
+	replacement.awaitLagging()
+	l.phones[0].writeLaterNote()
+	his := l.serve("first", anyPort, "--peer", replacement.url, "--mirror")
+	his.awaitLog("that is not a server of this site")
+	his.kill()
+	l.breakOpen("first")
+	readsOnlyTheEarlierNote(t, "export", "--partial", "--data", his.dir)
+
+	replacement.awaitOldKitShutOut()
+	replacement.kill()
+	if err := l.openWithPhone("replacement", "eli"); !errors.Is(err, kit.ErrWrongKey) {
+		t.Errorf("opening the next server with the same phone gave %v", err)
 	}
 }
 
-// openWithPhone opens a stopped server's folder with the secret in a phone's.
-func (s *site) openWithPhone(server, phone string) error {
-	st, err := folder.ReadStore(s.path(phone), nil)
-	check(s.t, err)
-	defer st.Close()
-	opened, err := folder.ReadServer(s.path(server), func(id trust.Server) (unlock.Key, error) {
-		return engine.KeysOf(st).Secret.KeyOf(id.Cert.Key), nil
-	})
-	if err != nil {
-		return err
-	}
-	return opened.Close()
-}
-
-func TestAStolenHubGivesWhatItCarries(t *testing.T) {
-	t.Parallel()
+func stealHub(t *testing.T) {
 	site, first, phones := team(t, secretCarer, "bea", "chen")
 	first.kill()
 	phones[0].writeSecret()
@@ -216,20 +216,7 @@ func TestAStolenHubGivesWhatItCarries(t *testing.T) {
 	eventually(t, "the revoked hub has erased the note", func() bool { return !readsNote("phone", "export", "--partial", site.path("bea")) })
 }
 
-// rescueFile saves the file that the app would, from a stopped phone's folder.
-func (s *site) rescueFile(name string) string {
-	st, err := folder.ReadStore(s.path(name), nil)
-	check(s.t, err)
-	defer st.Close()
-	p, err := engine.Open(st, engine.Config{})
-	check(s.t, err)
-	file, err := bundle.RescueFile(p, rand.Reader)
-	check(s.t, errors.Join(err, os.WriteFile(s.path(name+".rescue"), file, 0o600)))
-	return s.path(name + ".rescue")
-}
-
-func TestARescueFileTakesTheKitOrSeveralPhones(t *testing.T) {
-	t.Parallel()
+func stealRescueFile(t *testing.T) {
 	l := newLootedSite(t)
 	write("safe", 1, l.phones...)
 	stopAll(l.phones)

@@ -28,6 +28,7 @@ var kitMutants = []storyMutant{
 	{"the old kit can still shut phones out", "kit-stolen", "local is", []edit{{"format/roster/void.go", "case c.Revoke == 0 || r.isOutOfKit(act.Record):", "case c.Revoke == 0:"}}},
 	{"the old kit can still use up the terms", "kit-stolen", "local is", []edit{{"format/roster/replacedkit.go", "return term.Number() >", "return false && term.Number() >"}}},
 	{"anyone can bring the old kit's records", "kit-stolen", "held_acts is", []edit{{"core/server/handshake.go", "!s.members.gate.IsOurs(c)", "false"}}},
+	{"a phone never comes to know a later one", "kit-changed-by-later-staff", "kit is", []edit{{"core/phone/acquaintances.go", "Old: a.Recent,", "Old: a.Old,"}}},
 	{"a phone follows a rival change unasked", "kit-changes-race", "kit is", []edit{{"core/phone/kit.go", "if !c.Lineage.Extends(p.roster.Kit()) {", "if false {"}}},
 	{"a typed code does not overrule the kit in force", "kit-changes-race", "kit is", []edit{{"core/phone/kit.go", " && !p.hasAgreedTo(server.Lineage)", ""}}},
 	{"what was locked for the old kit cannot be opened", "kit-changed-under-carried-writes", "events is", []edit{{"core/server/server.go", "	cfg.PageSize = ", "cfg.HandoverKeys = cfg.HandoverKeys[:1]\ncfg.PageSize = "}}},

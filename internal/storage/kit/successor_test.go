@@ -3,6 +3,7 @@ package kit
 import (
 	"crypto/rand"
 	"crypto/x509"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -56,5 +57,21 @@ func TestAKitCannotClaimASiteThatHasNotVouchedForIt(t *testing.T) {
 func TestALaterKitOfRelease070StillMakesAServer(t *testing.T) {
 	if _, err := must(Load("testdata/second-kit.txt")).NewIdentity(rand.Reader); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAServerOfEveryReleaseCanVouchForANewKit(t *testing.T) {
+	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
+		dir := filepath.Join("../../harness/e2e/testdata", release)
+		id, _, err := LoadIdentity(filepath.Join(dir, "server/identity"))
+		if err == nil && release == "0.3.0" { // its intermediate has no name constraints until it is started with its kit
+			err = must(Load(filepath.Join(dir, "kit"))).Certify(id)
+		}
+		if err == nil {
+			_, err = id.Successor(NewDraft())
+		}
+		if err != nil {
+			t.Errorf("%s: %v", release, err)
+		}
 	}
 }
