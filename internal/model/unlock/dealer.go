@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -17,9 +18,9 @@ var quorums = []int{2, 3}
 type PhoneKeys struct {
 	_      struct{} `cbor:",toarray"`
 	Secret Secret
-	Rescue []RescueKey // the smallest quorum first
-	// Earlier is the rescue keys of earlier kits. They help to open the file of a phone that missed the change.
-	Earlier []RescueKey
+	// Rescue is the keys of each kit, the oldest kit first and the smallest quorum first. Those of earlier kits help to open
+	// the file of a phone that missed the change.
+	Rescue []RescueKey
 }
 
 // A RescueKey is a public key that locks rescue files, and one phone's share of its private half.
@@ -65,12 +66,11 @@ func NewDealer(seed [32]byte) *Dealer {
 // KeysOf is one phone's keys.
 func (d *Dealer) KeysOf(phone event.PhoneID) *PhoneKeys {
 	keys := &PhoneKeys{Secret: d.Secret}
-	for _, key := range d.rescue {
-		public := [32]byte(key.private.PublicKey().Bytes())
-		keys.Rescue = append(keys.Rescue, RescueKey{Quorum: len(key.polynomial), Public: public, Share: key.polynomial.shareOf(phone)})
-	}
-	for _, earlier := range d.Earlier {
-		keys.Earlier = append(keys.Earlier, earlier.KeysOf(phone).Rescue...)
+	for _, dealer := range slices.Backward(d.WithEarlier()) {
+		for _, key := range dealer.rescue {
+			public := [32]byte(key.private.PublicKey().Bytes())
+			keys.Rescue = append(keys.Rescue, RescueKey{Quorum: len(key.polynomial), Public: public, Share: key.polynomial.shareOf(phone)})
+		}
 	}
 	return keys
 }

@@ -49,7 +49,6 @@ func (c consent) addFolder(dir string) {
 	defer st.Close()
 	if keys := phone.KeysOf(st); keys != nil {
 		c.add(keys.Rescue...)
-		c.add(keys.Earlier...)
 	}
 }
 
