@@ -1,18 +1,14 @@
 package auditing
 
 import (
-	"cmp"
 	"errors"
-	"hash/fnv"
 	"math"
 	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 const (
@@ -134,6 +130,7 @@ func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Se
 		return c.Stalled || !c.Fenced && !c.Client.Member.Revoked
 	})
 	l.fetch(now, sessions, send)
+	l.recount(now)
 	l.spread(sessions, send)
 	l.tellSafe(sessions, send)
 	l.askForEntries(now, sessions, send)
@@ -149,8 +146,8 @@ func (l *Log) fetch(now time.Duration, sessions []*clients.Session, send Sender)
 		} else if k.asked != nil || best != nil && !best.Client.Slow() {
 			continue
 		}
-		if lacked := l.heldBy(c.Client).Minus(l.shelf().Held()); len(lacked) > 0 {
-			best, wanted = c, lacked
+		if held := l.heldBy(c.Client); !covers(l.shelf().Held(), held) {
+			best, wanted = c, held.Minus(l.shelf().Held())
 		}
 	}
 	if best != nil {
@@ -176,65 +173,6 @@ func (l *Log) spread(sessions []*clients.Session, send Sender) {
 	}
 }
 
-// blocks gives the entries that the server has of each block, by the number of the block's first.
-func (l *Log) blocks() map[event.Position]event.Spans {
-	blocks := map[event.Position]event.Spans{}
-	for _, it := range l.shelf().Items() {
-		first := event.Position{Term: it.Span.Term, Seq: it.Block}
-		blocks[first] = blocks[first].Extend(it.Span)
-	}
-	return blocks
-}
-
-// owedToPhones gives the rest of a block to each connected phone that has a part of it, and the whole to others until
-// enough have it.
-func (l *Log) owedToPhones() map[*clients.Client]event.Spans {
-	owed := map[*clients.Client]event.Spans{}
-	var takers []*clients.Client
-	for c := range l.clients.Online {
-		if c.Client.Keeps() && !l.links.Of(c).full {
-			takers = append(takers, c.Client)
-		}
-	}
-	enough := l.onPhones(Copies)
-	for first, entries := range l.blocks() {
-		if len(entries.Minus(enough)) == 0 {
-			continue
-		}
-		lackedBy := func(h *clients.Client) event.Spans { return entries.Minus(l.peers.Of(h).held) }
-		copies, _ := l.clients.Answered(func(h *clients.Client) bool { return l.clients.Counts(h) && len(entries.Minus(l.heldBy(h))) == 0 })
-		for _, h := range ranked(takers, first, lackedBy) {
-			if lacked := lackedBy(h); len(lacked) > 0 && (copies < Copies || lacked.Len() < entries.Len()) {
-				owed[h] = owed[h].Union(lacked)
-				copies++
-			}
-		}
-	}
-	return owed
-}
-
-// ranked puts first the phones that lack least of a block. Among equals each block has its own order, so blocks spread evenly.
-func ranked(phones []*clients.Client, block event.Position, lackedBy func(*clients.Client) event.Spans) []*clients.Client {
-	ranks := make(map[*clients.Client]uint64, len(phones))
-	for _, h := range phones {
-		hash := fnv.New32a()
-		hash.Write(pack.Encode([]uint64{uint64(h.Member.Line), uint64(block.Seq), uint64(block.Term)}))
-		ranks[h] = uint64(lackedBy(h).Len())<<32 | uint64(hash.Sum32())
-	}
-	return slices.SortedStableFunc(slices.Values(phones), func(a, b *clients.Client) int { return cmp.Compare(ranks[a], ranks[b]) })
-}
-
-// onPhones is the entries that at least so many phones can be relied on to keep.
-func (l *Log) onPhones(copies int) event.Spans {
-	var sets []event.Spans
-	for _, h := range l.clients.All {
-		if held := l.heldBy(h); len(held) > 0 && l.clients.Counts(h) {
-			sets = append(sets, held)
-		}
-	}
-	return custody.LayersOf(sets, copies).Top()
-}
-
 // askForEntries lets waiting phones send more.
 func (l *Log) askForEntries(now time.Duration, sessions []*clients.Session, send Sender) {
 	sent := 0
@@ -249,9 +187,12 @@ func (l *Log) askForEntries(now time.Duration, sessions []*clients.Session, send
 
 // tellSafe lets phones drop their own entries. If the phones are too full to make those safe, the server's copy must do.
 func (l *Log) tellSafe(sessions []*clients.Session, send Sender) {
-	safe := l.onPhones(max(1, min(event.SafeCopies, l.clients.ExpectedLines())))
-	if l.phonesFull() {
-		safe = l.shelf().Held()
+	var safe event.Spans
+	for _, c := range sessions {
+		safe = safe.Union(l.links.Of(c).numbered)
+	}
+	if len(safe) > 0 && !l.phonesFull() {
+		safe = l.onPhones(max(1, min(event.SafeCopies, l.clients.ExpectedLines())), safe)
 	}
 	for _, c := range sessions {
 		if k := l.links.Of(c); k.through != 0 && len(k.numbered.Minus(safe)) == 0 {

@@ -1,7 +1,7 @@
 // Package auditing keeps a server's access log, and makes it outlive the server.
 //
 // Entries come from the server's own host, and from phones, which keep theirs through any outage. The server numbers them
-// and packs them into segments (this file). It copies each block of segments to a few phones and to every mirror, and
+// and packs them into segments (this file). It copies each block of segments to a few phones (placement.go) and to every mirror, and
 // fetches back whatever they have and it lacks (copies.go). reading.go gives the log to a reader.
 //
 // Its invariants:
@@ -48,6 +48,9 @@ type Log struct {
 	links   clients.Notes[*clients.Session, link]
 	tendAt  time.Duration
 	storeAt time.Duration
+
+	copied    event.Spans // the entries that had all their copies when they were last counted
+	recountAt time.Duration
 }
 
 // A block is the newest entries of the open term.

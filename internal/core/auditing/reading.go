@@ -34,7 +34,7 @@ func (l *Log) Read() *Reading {
 	inOpenBlock := func(it access.Item) bool { return it.Span.Term == l.block.first.Term && it.Block == l.block.first.Seq }
 	return &Reading{
 		Missing: known.FromStart().Minus(held).Len(),
-		Unsafe:  held.Minus(l.onPhones(event.SafeCopies)).Len() + len(l.unnumbered),
+		Unsafe:  held.Minus(l.onPhones(event.SafeCopies, held)).Len() + len(l.unnumbered),
 		shelf:   l.shelf(), keys: l.keys,
 		items:  slices.DeleteFunc(slices.Clone(l.shelf().Items()), inOpenBlock),
 		newest: slices.Concat(l.block.entries, l.unnumbered),

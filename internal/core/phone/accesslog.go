@@ -141,8 +141,10 @@ func (p *Phone) onAccessLog(message wire.Message) {
 		p.reportAccessLog(false) // it may have found some damaged
 	case *wire.LogSegments:
 		full := p.id.retired
+		spare := max(0, p.free(event.Span{})-p.room()/16) // that much is kept for copies of new writes
+		limit := min(p.cfg.Budget/accessLogShare, p.accessLog.shelf.Bytes()+spare)
 		for _, segment := range m.Segments {
-			full = full || !p.accessLog.shelf.Add(segment, p.cfg.Budget/accessLogShare)
+			full = full || !p.accessLog.shelf.Add(segment, limit)
 		}
 		p.reportAccessLog(full)
 	}

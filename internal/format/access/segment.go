@@ -53,12 +53,12 @@ type columns struct {
 	Start       int64  // the start of the earliest entry's minute
 	Counts      []byte // how many entries each actor has
 	// For each entry: the distance from the actor's last chart in that list, the place in Deeds, and the time since Start.
-	ChartSteps, DeedOf, Seconds, Minutes []byte `cbor:"-"`
+	ChartSteps, DeedOf, Seconds, Minutes, Hours []byte `cbor:"-"`
 }
 
 // encode deflates the lists and each long column separately, so that each has a code that suits it.
 func (c *columns) encode() []byte {
-	parts := [][]byte{pack.Encode(c), c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes}
+	parts := [][]byte{pack.Encode(c), c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes, c.Hours}
 	for i, part := range parts {
 		parts[i] = pack.Deflate(part)
 	}
@@ -66,7 +66,7 @@ func (c *columns) encode() []byte {
 }
 
 func (c *columns) decode(data []byte) (err error) {
-	var parts [5][]byte
+	var parts [6][]byte
 	if err := pack.Decode(data, &parts); err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (c *columns) decode(data []byte) (err error) {
 			return err
 		}
 	}
-	c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes = parts[1], parts[2], parts[3], parts[4]
+	c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes, c.Hours = parts[1], parts[2], parts[3], parts[4], parts[5]
 	return pack.Decode(parts[0], c)
 }
 
@@ -128,7 +128,8 @@ func Pack(key trust.SharedKey, label Label, entries []Entry) Segment {
 			c.ChartSteps = binary.AppendUvarint(c.ChartSteps, chart-last)
 			c.DeedOf = binary.AppendUvarint(c.DeedOf, deedPlaces[deedOf(e)])
 			c.Seconds = binary.AppendUvarint(c.Seconds, since%60)
-			c.Minutes = binary.AppendUvarint(c.Minutes, since/60)
+			c.Minutes = binary.AppendUvarint(c.Minutes, since/60%60)
+			c.Hours = binary.AppendUvarint(c.Hours, since/3600)
 			last = chart
 		}
 	}
@@ -163,7 +164,7 @@ func (c *columns) entries() (entries []Entry, err error) {
 		var chart uint64
 		for range next(&c.Counts) {
 			chart += next(&c.ChartSteps)
-			deed, at := next(&c.DeedOf), c.Start+int64(60*next(&c.Minutes)+next(&c.Seconds))
+			deed, at := next(&c.DeedOf), c.Start+int64(3600*next(&c.Hours)+60*next(&c.Minutes)+next(&c.Seconds))
 			if err != nil || chart >= uint64(min(len(c.Types), len(c.Keys))) || deed >= uint64(len(c.Deeds)) {
 				return nil, ErrUnreadable
 			}

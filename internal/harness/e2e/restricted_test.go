@@ -136,3 +136,46 @@ func TestARestrictedNoteCanBeCarriedToANewSite(t *testing.T) {
 		t.Error("the new site cannot open the note")
 	}
 }
+
+func TestHoldersAloneBringBackANoteAndItsLogAfterTheKitHasChanged(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	run(t, "carers", "add", "--data", first.dir, "Amal")
+	nurse := site.enrol(first, "nurse")[0]
+	holders := site.enrolAs(first, "holder", "driver", "cook", "guard")
+	nurse.input(restrictedNote)
+	awaitAll("safe", nurse)
+	id := nurse.told("safe")[1].ID
+	run(t, "notes", "open", "--data", first.dir, "--reason", "under the old kit", id)
+	site.changeKit(first, nurse, holders[0], holders[1])
+	first.awaitLagging()
+	first.awaitAccesses(nil, "under the old kit")
+	nurse.kill()
+	first.destroy()
+
+	second := site.blank("second", first.address())
+	second.await("caught-up", 1)
+	second.awaitAccesses([]string{secretPatient}, "under the old kit")
+	if !readsNote("notes", "open", "--data", second.dir, "--reason", "under the new kit", id) {
+		t.Error("the note cannot be opened")
+	}
+}
+
+func TestASpareKeepsTheAccessLog(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	write("safe", 1, site.enrol(first, "a", "b", "c")...)
+	spare := site.blank("spare", anyPort, "--peer", first.url)
+	spare.awaitCopy(3)
+	first.export()
+	copies := 0
+	eventually(t, "a copy of the spare's folder has the export in its log", func() bool {
+		copies++
+		dir := site.path(fmt.Sprint("copy-", copies))
+		if os.CopyFS(dir, os.DirFS(spare.dir)) != nil {
+			return false // the spare has just replaced a file
+		}
+		stdout, _, _ := try("access", "--data", dir, "--kit", site.kit)
+		return strings.Contains(stdout, "exported")
+	})
+}

@@ -42,6 +42,7 @@ func (r *Received) conclude(site server.Status) {
 	r.say(r.Shares > 0, "Shares of older records that it added: %d.", r.Shares)
 	r.say(w.New > 0, "Its own records that are new here: %d. They count once when the phone returns.", w.New)
 	r.say(r.Revoked, "That phone is revoked. Its own records that are held for review: %d.", w.ForReview)
+	r.say(!r.Revoked && w.ForReview > 0, "Records that are held for review: %d.", w.ForReview)
 	r.say(w.Refused > 0, "Its own records that are malformed, and were left out: %d.", w.Refused)
 	r.say(r.Unsealed > 0, "Parts that were left out, since their seal is wrong: %d. The phone must connect for those.", r.Unsealed)
 	r.say(r.Excluded > 0, "Parts that a revoked server sealed, whose records are held for review once they can be read: %d.", r.Excluded)

@@ -15,7 +15,7 @@ import { count, moment, number, some, zoneNote } from "../words.js";
  * @property {string} [detail]
  */
 
-/** @typedef {{entries: Access[], more: boolean, missing: number, away: string[]}} Answer */
+/** @typedef {{entries: Access[], more: boolean, missing: number, unsafe: number, away: string[]}} Answer */
 
 /** @type {Record<string, string>} */
 const actions = {
@@ -31,8 +31,11 @@ const actions = {
   gave_no_pin: "Went on without a PIN",
 };
 
+/** The newest few lines are always still on their way to the phones. */
+const usuallyUnsafe = 100;
+
 /** @param {Answer} answer */
-function found({ entries, more, missing, away }) {
+function found({ entries, more, missing, unsafe, away }) {
   const rows = entries.map(({ time, who, verified, phone, action, chart, detail }) => [
     moment(time),
     [h("bdi", {}, who || "Unnamed"), !verified && h("span", { class: "quiet" }, " (no PIN)")],
@@ -44,6 +47,12 @@ function found({ entries, more, missing, away }) {
   return [
     h("h2", { role: "status" }, `${more ? "The newest " : ""}${count(rows.length, "line")} of the log`),
     missing > 0 && h("p", { class: "problem" }, `Lines that have not come back from the phones: ${number(missing)}.`),
+    unsafe > usuallyUnsafe &&
+      h(
+        "p",
+        { class: "problem" },
+        `${count(unsafe, "line")} would be lost with this server. Too few phones with room are connected.`,
+      ),
     away.length > 0 && h("p", { class: "warn" }, `These phones are not connected, and may have more: ${some(away)}.`),
     h("p", { class: "quiet" }, `One line stands for the same reading over the next twelve hours. ${zoneNote()}`),
     rows.length > 0 && table(["When", "Who", "On", "What", "Chart", "Detail"], rows),

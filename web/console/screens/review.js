@@ -139,7 +139,7 @@ export function reviewScreen() {
   }
 
   const advice =
-    "These came from a revoked phone or server, so a thief may have written them. They stay out of the charts unless you accept them.";
+    "These came from a revoked phone or server, or from a phone that may not write, so they may be false. They stay out of the charts unless you accept them.";
   return {
     before: h("div", {}, card(headings.review, h("p", {}, advice), outcome, waiting), others, theft.element),
     async live(status) {
