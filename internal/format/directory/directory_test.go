@@ -371,3 +371,25 @@ func TestASnapshotCoversAllButTheLastFewPages(t *testing.T) {
 		}
 	}
 }
+
+// A holder can bring a write ahead of an earlier one that only its author has. The busiest charts are the likeliest to have both.
+func TestASnapshotIsLentThoughWritesAfterItWereStampedOutOfOrder(t *testing.T) {
+	h := drawn(1)
+	snapshot := h.guide(t).Snapshot()
+	back := h.outside(snapshot.Covers)
+	later := event.NewTerm(1000, 0)
+	write := func(counter, seq uint32) event.Entry {
+		return event.Entry{Event: event.Event{ID: event.ID{Phone: 77, Boot: 1, Counter: counter}}, Position: event.Position{Term: later, Seq: seq}}
+	}
+	overtaken, overtaking := write(1, 2), write(2, 1)
+	overtaken.Moved = new(event.PlaceAt(overtaking.Position).JustBefore())
+	end := history{overtaken, overtaking}
+	got, lent, ok := snapshot.Lend(patient(0), append(back.of(patient(0)), end...), back.spans(), h.spans())
+	if !ok || lent == 0 || !reflect.DeepEqual(history(got[len(got)-2:]), end) {
+		t.Errorf("%d entries were lent (%t), or the last two changed places", lent, ok)
+	}
+	end[0].Moved = new(event.PlaceAt(snapshot.Covers[0].First()))
+	if _, _, ok := snapshot.Lend(patient(0), append(end[:1], back.of(patient(0))...), back.spans(), h.spans()); ok {
+		t.Error("the snapshot was used though an entry has moved in among its own")
+	}
+}

@@ -92,47 +92,69 @@ func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
 }
 
 // Lend adds to a chart's history the snapshot's entries that it lacks, among the positions that exist, and says how
-// many. The result is in order of position. The history is from the known positions.
+// many. The history is from the known positions, and keeps its order.
 //
 // It fails if the snapshot does not have the chart, if the two disagree, or if position order may not be the order
-// of history. The chart must then wait for its pages.
+// of history as far as the snapshot reaches. The chart must then wait for its pages.
 func (s *Snapshot) Lend(entity event.Entity, history []event.Entry, known, exist event.Spans) (merged []event.Entry, lent int, ok bool) {
 	chart, listed := s.Charts[entity]
-	if !listed || !slices.IsSortedFunc(history, byPosition) || !s.Agrees(entity, history, known) {
+	if !listed {
 		return nil, 0, false
 	}
-	merged = slices.Clone(history)
-	for _, e := range chart {
-		at, found := slices.BinarySearchFunc(history, e, byPosition)
-		switch {
-		case !exist.Has(e.Position), found && history[at].Body != nil:
+	old, later := s.split(history)
+	if !slices.IsSortedFunc(old, byPosition) || !s.Agrees(entity, old, known) {
+		return nil, 0, false
+	}
+	merged = make([]event.Entry, 0, len(chart)+len(history))
+	for _, e := range event.Pointers(chart) {
+		for ; len(old) > 0 && !e.Position.Before(old[0].Position); old = old[1:] {
+			merged = append(merged, old[0])
+		}
+		last := len(merged) - 1
+		switch found := last >= 0 && merged[last].Position == e.Position; {
+		case !exist.Has(e.Position), found && merged[last].Body != nil:
 			continue
 		case found:
-			merged[at].Body = e.Body
+			merged[last].Body = e.Body
 		default:
-			merged = append(merged, e)
+			merged = append(merged, *e)
 		}
 		lent++
 	}
-	slices.SortFunc(merged, byPosition)
+	merged = append(append(merged, old...), later...)
 	return merged, lent, len(merged) == len(history) || s.inAuthorsOrder(merged, known)
+}
+
+// split cuts off the end of a history whose entries were stamped, and are listed, after all that the snapshot covers.
+// Nothing is lent among those, so it does not matter if some of an outage's writes were stamped out of order.
+func (s *Snapshot) split(history []event.Entry) (old, later []event.Entry) {
+	n := len(history)
+	for ; n > 0 && len(s.Covers) > 0; n-- {
+		end, e := s.Covers[len(s.Covers)-1].Last(), &history[n-1]
+		if !end.Before(e.Position) {
+			break
+		}
+		if !end.Before(e.Listed().Position) {
+			return history, nil
+		}
+	}
+	return history[:n], history[n:]
 }
 
 // Agrees reports whether a chart's stamps, which are in order of position and from the known positions, bear out the
 // snapshot: they have its entries, and no essential one that it left out.
 func (s *Snapshot) Agrees(entity event.Entity, stamps []event.Entry, known event.Spans) bool {
 	chart := s.Charts[entity]
+	included := make(map[event.ID]bool, len(chart))
 	for _, e := range chart {
+		included[e.ID] = true
 		at, found := slices.BinarySearchFunc(stamps, e, byPosition)
 		if found && !same(stamps[at], e) || !found && known.Has(e.Position) {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(stamps, func(e event.Entry) bool {
-		if !e.Essential || !s.Covers.Has(e.Position) {
-			return false
-		}
-		return !slices.ContainsFunc(chart, func(other event.Entry) bool { return other.ID == e.ID })
+	return !slices.ContainsFunc(event.Pointers(stamps), func(e *event.Entry) bool {
+		return e.Essential && s.Covers.Has(e.Position) && !included[e.ID]
 	})
 }
 

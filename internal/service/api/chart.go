@@ -43,8 +43,11 @@ type chart struct {
 	// again shows a thinner one of the chains that were abridged, just as it was then.
 	again map[event.Entity]func(event.Thinner) error
 	names *server.Snapshot
-	room  *chartRoom
-	last  int // how many lines of the timeline are wanted
+	// judgedBy is the site as it was when the last chain was taken. The chart's standing vouches for nothing later, so
+	// pages that arrive during a long fold are no reason to start again.
+	judgedBy *server.Snapshot
+	room     *chartRoom
+	last     int // how many lines of the timeline are wanted
 }
 
 // entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
@@ -106,6 +109,7 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	var phones int
 	err := a.peek(ctx, func(s *server.Server) {
 		c.names = s.Snapshot()
+		c.judgedBy = c.names
 		phones = s.Roster().Size()
 	})
 	if err != nil {
@@ -121,11 +125,10 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 		return cmp.Or(spellings.Err, err)
 	}
 	var joined bool
-	var later *server.Snapshot
-	if err := a.peek(ctx, func(s *server.Server) { joined, later = s.Roster().Size() != phones, s.Snapshot() }); err != nil {
+	if err := a.peek(ctx, func(s *server.Server) { joined = s.Roster().Size() != phones }); err != nil {
 		return err
 	}
-	if grown, err := spellings.Grown(later.Kin); err != nil || !joined && !grown {
+	if grown, err := spellings.Grown(c.judgedBy.Kin); err != nil || !joined && !grown {
 		return err
 	}
 	// A spelling came after the fold had asked for them, so the chart's standing would vouch for records that it has not read.
@@ -280,6 +283,9 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 	}
 	var load func() (server.Chart, error)
 	err := a.peek(ctx, func(s *server.Server) {
+		if record.TypeOf(e) == record.TypeOf(c.Entity) {
+			c.judgedBy = s.Snapshot()
+		}
 		if record.Folded(c.Entity) && !c.complete {
 			load = s.EarlyChart(e, through)
 			c.undecoded = c.undecoded || s.Deferring()

@@ -9,11 +9,14 @@ import (
 // A snapshot lends a chart the essential entries whose pages have not come. They are in no chain, so a timeline that is
 // sent as its chains are read again must have them put back.
 
-// lentAmong is those of a chart's entries that are not its chain's own. Both are in order of position.
+// lentAmong is those of a chart's entries that are not its chain's own.
 func lentAmong(all, own []event.Entry) (lent []event.Entry) {
+	isOwn := make(map[event.Position]bool, len(own))
+	for i := range own {
+		isOwn[own[i].Position] = true
+	}
 	for _, e := range all {
-		_, found := slices.BinarySearchFunc(own, e.Position, func(e event.Entry, at event.Position) int { return e.Position.Compare(at) })
-		if !found {
+		if !isOwn[e.Position] {
 			lent = append(lent, e)
 		}
 	}

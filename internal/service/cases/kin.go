@@ -31,10 +31,12 @@ func (k *Kin) Of(entity event.Entity) []event.Entity {
 	return k.given[entity]
 }
 
-// Grown reports whether a later finder has a spelling that the fold was not given.
+// Grown reports whether a later finder has a spelling that the fold was not given. A fold reads the entity
+// that it asked about in any case, so it is no news that a page has come with that entity's first record.
 func (k *Kin) Grown(later KinFinder) (bool, error) {
 	for entity, given := range k.given {
-		if now, err := later(entity); err != nil || len(now) > len(given) {
+		unread := func(spelling event.Entity) bool { return spelling != entity && !slices.Contains(given, spelling) }
+		if now, err := later(entity); err != nil || len(now) > len(given) && slices.ContainsFunc(now, unread) {
 			return true, err
 		}
 	}
