@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// DialTimeout bounds a whole dial. It is long, so that handshakes on a crowded channel are not begun again.
+	// DialTimeout bounds the wait for an answer, and then the handshakes.
+	// It is long, so that handshakes on a crowded channel are not begun again.
 	DialTimeout = 10 * time.Second
 	// knockEvery is how often a connect that nothing answers is raced by a new one. TCP's own retries back off
 	// to many seconds, all of which would be added to a rebuild.
@@ -37,8 +38,7 @@ type Dialer struct {
 // Dial opens a link to the server at url, which has the form https://HOST:PORT.
 func (d Dialer) Dial(ctx context.Context, url string) (transport.Link, error) {
 	dialer := websocket.Dialer{
-		NetDialTLSContext: d.DialTLS,
-		HandshakeTimeout:  DialTimeout,
+		NetDialTLSContext: d.dialInTime,
 		ReadBufferSize:    readBuffer,
 		WriteBufferSize:   writeBuffer,
 		WriteBufferPool:   &writeBuffers,
@@ -67,7 +67,27 @@ func (d Dialer) DialTLS(ctx context.Context, network, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
+	return startTLS(ctx, raw)
+}
+
+// dialInTime is DialTLS for a link. The handshakes have their whole time however late the answer came, or a phone that
+// found a new server just before giving up would have to start again. Opening the WebSocket lifts the deadline.
+func (d Dialer) dialInTime(ctx context.Context, network, address string) (net.Conn, error) {
+	knocking, cancel := context.WithTimeout(ctx, DialTimeout)
+	defer cancel()
+	raw, err := d.knock(knocking, network, address)
+	if err != nil {
+		return nil, err
+	}
 	transport.Answered(ctx)
+	if err := raw.SetDeadline(time.Now().Add(DialTimeout)); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return startTLS(ctx, raw)
+}
+
+func startTLS(ctx context.Context, raw net.Conn) (net.Conn, error) {
 	secure := tls.Client(&corkable{Conn: raw}, &tls.Config{
 		InsecureSkipVerify:          true, // a certificate's dates would let a wrong clock lock phones out
 		ServerName:                  kit.PhoneName,

@@ -148,3 +148,21 @@ func TestCleanURL(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandshakeHasItsWholeTimeHoweverLateTheAnswerCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		up := time.Now().Add(DialTimeout - time.Second)
+		dialer := Dialer{Connect: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if time.Now().Before(up) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			silent, _ := net.Pipe()
+			return silent, nil
+		}}
+		_, err := dialer.Dial(t.Context(), "https://server:1")
+		if waited := time.Since(up); err == nil || waited < DialTimeout || waited > DialTimeout+knockEvery {
+			t.Errorf("gave up %v after the server came up: %v", waited, err)
+		}
+	})
+}
