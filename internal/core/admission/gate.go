@@ -31,7 +31,7 @@ import (
 const (
 	// A phone that is asked for its roster has this long before the next one is asked too. That doubles with each
 	// other that has yet to answer, or large answers would share the channel until none could finish.
-	rosterPatience = 400 * time.Millisecond
+	rosterPatience = 250 * time.Millisecond
 	mostDoublings  = 2
 	// rosterBatch is about how many records are asked for at once. A long mission has thousands, in megabytes.
 	rosterBatch   = 256

@@ -51,6 +51,7 @@ func (n *Network) Greeted(now time.Duration, l *Link, took time.Duration) {
 	l.spreads = spreads{}
 	n.paths.greeted = now
 	n.paths.roundTrip(l, took)
+	n.paths.queued = took - n.paths.base
 	if took > farTrip && !n.paths.misled {
 		overtaken := n.newestAnswered > now-took/2 && !n.Near.channels.several()
 		n.paths.weigh(now, l, overtaken)

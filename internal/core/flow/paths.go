@@ -29,6 +29,7 @@ const (
 type paths struct {
 	base    time.Duration // the shortest round trip seen
 	greeted time.Duration // when the last handshake ended
+	queued  time.Duration // how much longer than the shortest its round trip was
 
 	reach  time.Duration // the longest round trip that has been proved, or zero
 	prover *Link         // of the phone that proved it, and may yet disprove it
@@ -76,6 +77,11 @@ func (p *paths) roundTrip(l *Link, took time.Duration) {
 
 // crowded reports whether handshakes, which are not paced, may be filling the channel.
 func (p *paths) crowded(now time.Duration) bool { return now-p.greeted < crowdGap }
+
+// HandshakesQueue reports whether they are filling it: one has just ended, and it had waited for the air.
+func (n *Network) HandshakesQueue(now time.Duration) bool {
+	return n.paths.crowded(now) && n.paths.queued > 2*inHand && !n.AnyFar()
+}
 
 // weigh takes a phone's round trip, and whether its last wait was as long, for no queue's fault.
 func (p *paths) weigh(now time.Duration, l *Link, proof bool) {

@@ -38,6 +38,7 @@ type Consultant struct {
 type consulted struct {
 	guide   directory.Guide
 	taken   directory.Holding // what is in the guide, or is being decoded for it
+	sought  event.Spans       // names the snapshot that has been asked for, if any has
 	looked  Survey            // after which the phones' offers were last weighed
 	asking  bool              // a transfer is under way, and may fail with no survey to follow
 	checked bool              // the snapshot has been compared with the history, or is being
@@ -110,6 +111,7 @@ func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (be
 			wanted = offer
 		}
 	}
+	c.sought = have.Plus(wanted).Snapshot
 	c.asking = best != nil || len(coming.Volumes)+len(coming.Snapshot) > 0
 	return best, wanted
 }
@@ -207,6 +209,20 @@ func (c *Consultant) Unpacking() bool { return c.unpacking > 0 }
 
 // Growing reports whether the guide is about to gain parts.
 func (c *Consultant) Growing() bool { return c.asking || c.Unpacking() }
+
+// Expected is the positions that a snapshot which is on its way should cover.
+func (c *Consultant) Expected() (covered event.Spans) {
+	if len(c.sought) == 0 || !c.Growing() {
+		return nil
+	}
+	last := c.sought[0]
+	for _, span := range c.history.Extent {
+		if span.Term < last.Term {
+			covered = append(covered, span)
+		}
+	}
+	return covered.Union(c.sought.FromStart())
+}
 
 // Compared is the result of Conclude's job.
 type Compared struct {

@@ -87,12 +87,12 @@ func (o *Opened) Awaited(page event.Span) run.Parts {
 	return 0
 }
 
-// Spared is the positions that the snapshot stands in for.
+// Spared is the positions that the snapshot stands in for, or is likely to once it has come.
 func (o *Opened) Spared() event.Spans {
 	if snapshot := o.consultant.Guide().Snapshot(); snapshot.Suits(o.care) {
 		return snapshot.Covers
 	}
-	return nil
+	return o.consultant.Expected()
 }
 
 // Recent is how many seconds back a chart in use needs every record.

@@ -10,19 +10,24 @@ import (
 	"lifeboat/internal/core/outboxes"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
 const (
-	// In a rebuild, authors get this long to dial before their writes are asked of others. Only an author can say which of
-	// its writes come first.
+	// In a rebuild, authors get this long to dial, beyond their stagger, before their writes are asked of others. Only an
+	// author can say which of its writes come first.
 	authorGrace = time.Second
 	// A carried write may have been stamped by the last server, so it waits this long at most for that server's tail.
 	tailPatience = 3 * time.Second
 	// No more answers than this are on their way, or waiting to be stamped.
 	maxAsks = 8
+	// So many of a crew keep a channel full. The others stay free for the next phone that staff write on.
+	mostInBulk = 4
 	// An ask takes no more authors once it has this many writes. Twice as many would compress 6% better.
 	askWrites = 4096
+	// One that staff are waiting on takes other authors only up to this many, so that it is quick to make and to send.
+	awaitedAskWrites = 1536
 )
 
 // asking is what Next remembers.
@@ -39,6 +44,8 @@ type asking struct {
 type Ask struct {
 	From *clients.Session
 	IDs  stretch.Ranges
+	// Awaited is set if staff are waiting for a write that is behind any of these.
+	Awaited bool
 
 	ordered stretch.Ranges // those of them whose authors are here, and will send any that the holder skips
 }
@@ -54,19 +61,12 @@ type need struct {
 // Any reports whether some phone carries anything.
 func (b *Books) Any() bool { return len(b.holders) > 0 }
 
-// Next chooses what to ask for with a turn on the air, and notes that it has been. It returns nil if there is nothing.
+// Next chooses what to ask for, and notes that it has been. It returns nil if there is nothing.
 func (b *Books) Next(turn outboxes.Turn) *Ask {
 	if b.asking.idle {
 		return nil
 	}
 	b.asking.idle = true
-	free := func(h *holder) bool {
-		if h.ask == nil && !turn.OnMedium(h.client) {
-			b.asking.idle = false // another medium's turn may do
-			return false
-		}
-		return h.ask == nil
-	}
 	if b.asks() >= maxAsks {
 		return nil
 	}
@@ -75,12 +75,12 @@ func (b *Books) Next(turn outboxes.Turn) *Ask {
 		needs = append(needs, others...)
 	}
 	for i, n := range needs {
-		if source := n.source(free); source != nil {
+		if source := n.source(); source != nil {
 			return b.start(source, b.gather(source, needs[i:]))
 		}
 	}
 	for _, h := range b.holders {
-		if rivals := h.unseenRivals().Minus(b.filling); len(rivals) > 0 && b.mayAsk(h, nil, turn) && free(h) {
+		if rivals := h.unseenRivals().Minus(b.filling); len(rivals) > 0 && b.mayAsk(h, nil, turn) && h.ask == nil {
 			return b.start(h, &Ask{IDs: rivals})
 		}
 	}
@@ -180,7 +180,7 @@ func reachOf(copies []carried, many int) uint32 {
 func (b *Books) mayAsk(h *holder, head *outboxes.Head, turn outboxes.Turn) bool {
 	waited := b.now() - h.listedAt
 	switch {
-	case !b.inReach(h), head == nil && h.waitUntil != 0 && waited < authorGrace:
+	case !b.inReach(h), head == nil && h.waitUntil != 0 && waited < authorGrace+wire.LongestStagger(b.history.Roster.Size()):
 		return false
 	case turn.HistoryComing() && h.outdated:
 		if turn.TailComing() { // the writes are probably in that, so their authors should not give up and send them
@@ -188,20 +188,44 @@ func (b *Books) mayAsk(h *holder, head *outboxes.Head, turn outboxes.Turn) bool 
 		}
 		return false
 	}
-	mayHaveStamp := head == nil || head.Resent
-	return !mayHaveStamp || waited >= tailPatience || !turn.TailComing()
+	resent := outboxes.ManyResent
+	if head != nil {
+		resent = head.Resent
+	}
+	return waited >= tailPatience || !turn.AwaitsStamps(resent)
 }
 
 // source picks a free holder of the need. A slow one will do only if no fast one has it.
-func (n need) source(free func(*holder) bool) *holder {
+func (n need) source() *holder {
+	if !n.isAwaited() && n.inBulk() >= mostInBulk {
+		return nil
+	}
 	anyFast := slices.ContainsFunc(n.copies, func(c carried) bool { return !c.by.client.Slow() })
 	// The first holders are the ones that are chosen to keep the runs, which takes them some work.
 	for _, c := range slices.Backward(n.copies) {
-		if (!anyFast || !c.by.client.Slow()) && free(c.by) {
+		if (!anyFast || !c.by.client.Slow()) && c.by.ask == nil {
 			return c.by
 		}
 	}
 	return nil
+}
+
+// QuickerHolderHas reports whether a holder in reach, which is not known to be slow, has the first write of an ask.
+func (b *Books) QuickerHolderHas(ask *Ask) bool {
+	first := ask.IDs[0].At(ask.IDs[0].From)
+	return slices.ContainsFunc(b.author(first.Phone).copies, func(c carried) bool {
+		return c.ids.Has(first) && !c.by.client.Slow() && b.inReach(c.by)
+	})
+}
+
+// inBulk counts the need's holders that are sending writes which nobody is waiting behind.
+func (n need) inBulk() (holders int) {
+	for _, c := range n.copies {
+		if c.by.answering() && !c.by.ask.Awaited {
+			holders++
+		}
+	}
+	return holders
 }
 
 // heldBy reports whether enough of a crew have the need to make it safe.
@@ -229,6 +253,8 @@ func (n need) awaited() time.Duration {
 	return math.MaxInt64
 }
 
+func (n need) isAwaited() bool { return n.awaited() != math.MaxInt64 }
+
 // gather makes an ask of the first need, and of as many others as the same holders carry. It takes each as far as the
 // source has it, since a stretch can be checked only up to its end.
 func (b *Books) gather(source *holder, needs []need) *Ask {
@@ -242,7 +268,8 @@ func (b *Books) gather(source *holder, needs []need) *Ask {
 	writes := 0
 	for i, n := range needs {
 		own := slices.IndexFunc(n.copies, func(c carried) bool { return c.by == source })
-		if own < 0 || writes >= askWrites || i > 0 && !n.suits(b.asking.crew) {
+		full := writes >= askWrites || writes >= awaitedAskWrites && needs[0].isAwaited() && !n.isAwaited()
+		if own < 0 || full || i > 0 && !n.suits(b.asking.crew) {
 			continue
 		}
 		n.ids.To = min(n.ids.To, n.copies[own].ids.To)
@@ -252,5 +279,5 @@ func (b *Books) gather(source *holder, needs []need) *Ask {
 			ordered = append(ordered, n.ids)
 		}
 	}
-	return &Ask{IDs: stretch.RangesOf(all...), ordered: stretch.RangesOf(ordered...)}
+	return &Ask{IDs: stretch.RangesOf(all...), Awaited: needs[0].isAwaited(), ordered: stretch.RangesOf(ordered...)}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/outboxes"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
@@ -78,7 +79,9 @@ func (b *Books) Expect(head outboxes.Head) (own int) {
 	a := b.author(head.IDs.Phone)
 	a.expected = nil
 	first := head.IDs.At(head.IDs.From)
-	if b.forReview.Has(first) || b.now()-max(head.Since, b.asking.progressAt) >= authorPatience {
+	// A phone that staff are waiting on is about to be asked for its new writes, and a few more cost it no further turn.
+	withNewWrites := head.Awaited != 0 && head.Last && head.IDs.Len() <= replication.LiveWrites && !b.asked(a.phone)
+	if withNewWrites || b.forReview.Has(first) || b.now()-max(head.Since, b.asking.progressAt) >= authorPatience {
 		return outboxes.All
 	}
 	own = outboxes.All

@@ -49,7 +49,7 @@ func (m *Mesh) reviewCrew() {
 			m.hub.noteAnswer(l)
 		}
 	}
-	if m.now < c.tellAt || m.now > c.wantedUntil || slices.Equal(c.told, m.crewHolders()) {
+	if m.givingWay() || m.now < c.tellAt || m.now > c.wantedUntil || slices.Equal(c.told, m.crewHolders()) {
 		return
 	}
 	c.told = c.holders

@@ -185,8 +185,8 @@ func (m *Mesh) Drain(now clock.Now, s Situation) (out Output, copied stretch.Ran
 		m.chooseHubs()
 		m.considerDiscovery()
 		for again := true; again; again = m.deliverLooped() {
-			m.reportPresence()
 			if !m.givingWay() {
+				m.reportPresence()
 				m.watchParcels()
 				m.offer()
 			}

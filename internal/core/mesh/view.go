@@ -54,7 +54,7 @@ func (m *Mesh) stepView() {
 		IsMember: func(phone event.PhoneID) bool { return m.hub.memberOf(phone) != nil },
 		Stagger:  m.spread(m.perPhone(staggerPerPhone)),
 		Standby:  len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself
-		Rush:     m.inRush(),
+		Rush:     m.inRush() || m.givingWay(),
 	}
 	byRank := func(a, b *link) int { return a.route.hub.Compare(b.route.hub) }
 	for _, l := range slices.SortedStableFunc(slices.Values(m.routes()), byRank) {

@@ -69,9 +69,10 @@ func (l *listing) passed(id event.ID) {
 // A Head is the next writes of a listed backlog.
 type Head struct {
 	IDs     stretch.Range
+	Last    bool          // no other listed writes follow them
 	Since   time.Duration // when they were listed
 	Copied  bool          // the phone says that others hold them
-	Resent  bool          // some may have reached an earlier server
+	Resent  Resent
 	Awaited time.Duration // since when staff have been waiting for a write that is behind them; zero if none are
 	Slow    bool          // the phone is
 }
@@ -103,7 +104,9 @@ func (b *Outboxes) Skip(c *clients.Session, own func(Head) int) (ago time.Durati
 	for len(l.ids) > 0 && b.skipRange(o) {
 	}
 	if len(l.ids) > 0 {
-		l.own = own(Head{IDs: l.ids[0], Since: o.declared, Copied: l.copied, Resent: o.resent, Awaited: o.awaited, Slow: c.Client.Slow()})
+		l.own = own(Head{
+			IDs: l.ids[0], Last: len(l.ids) == 1, Since: o.declared, Copied: l.copied, Resent: b.resent(o), Awaited: o.awaited, Slow: c.Client.Slow(),
+		})
 		return 0, false
 	}
 	if o.unlisted > 0 || b.history.Ledger.CountHeld(o.stamped) < o.stamped.Len() {

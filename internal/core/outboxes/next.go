@@ -12,9 +12,10 @@ import (
 type Turn struct {
 	Kind     transfer.Kind
 	OnMedium func(*clients.Client) bool // whether a phone is on the medium that has the room
-	// These say whether any history, and whether the last server's tail, is still to be taken in. They are asked only if needed.
+	// These say whether any history, the last server's tail, and the end of that tail are still to be taken in. They are asked only if needed.
 	HistoryComing func() bool
 	TailComing    func() bool
+	EndComing     func() bool
 }
 
 // Any reports whether some outbox may have writes.
@@ -51,7 +52,7 @@ func (b *Outboxes) putOff(o *outbox, turn Turn) bool {
 	if o.state == deferred && turn.HistoryComing() {
 		return true
 	}
-	return o.resent && b.now()-o.declared < tailPatience && turn.TailComing()
+	return b.now()-o.declared < tailPatience && turn.AwaitsStamps(b.resent(o))
 }
 
 // sooner reports whether one phone's outbox should be asked for before another's. The phones on which staff have written

@@ -28,7 +28,7 @@ type outbox struct {
 	stamped  event.Spans   // the positions that it declared as stamped and not yet safe
 	declared time.Duration // when it made that report
 	awaited  time.Duration // since when staff have been waiting for a write that is behind these; zero if none are
-	resent   bool          // some of those writes may have reached an earlier server
+	resent   int           // how many of those writes may have reached an earlier server
 	leftOut  bool          // stamped writes have been left out of a batch, because their pages are coming
 	placed   bool          // all that it declared, and has not handed over, has a position in a page
 	airtime  time.Duration // spent on it since it was last empty

@@ -76,7 +76,10 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 	o.owed = max(m.Local, 0) + unheld
 	o.listing = listingOf(c, m)
 	o.unlisted = m.Local - stretch.RangesOf(o.listing.ids...).Len()
-	o.resent = (m.Resent || unheld > 0) && !phone.heldBack
+	o.resent = 0
+	if !phone.heldBack {
+		o.resent = max(m.Resent, 0) + unheld
+	}
 	o.declared = b.now()
 	o.placed = false
 	// A new boot may be a backup on a second device, whose writes are older than the first device's word that it had none.
@@ -88,7 +91,7 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 		c.Client.Heard = true
 		return true
 	}
-	phone.heldBack = phone.heldBack || o.resent
+	phone.heldBack = phone.heldBack || o.resent > 0
 	for _, age := range m.Recent {
 		written := b.now() - time.Duration(age)*time.Millisecond
 		if age >= 0 && written >= b.began {

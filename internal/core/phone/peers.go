@@ -98,6 +98,10 @@ func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
 
 func (m meshed) CarryLimit() int64 { return m.p.carryLimit() }
 
+// WasKeeper reports whether the phone was being sent new writes to keep when it last heard from a server. It may then
+// have that server's last stamps, which the next one needs early.
+func (p *Phone) WasKeeper() bool { return p.keptAt > 0 && p.fenceHeard-p.keptAt < time.Second }
+
 // ServerAnswers tells the phone that something has answered at a server's address. A host that learns of that before
 // the link is open calls it then, so that the phone's copying makes way for the handshakes.
 func (p *Phone) ServerAnswers(now clock.Now) { p.mesh.ServerAnswers(now) }

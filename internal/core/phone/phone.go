@@ -118,6 +118,7 @@ type Phone struct {
 	siteClock  siteClock
 	clockWatch clockWatch
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
+	keptAt     time.Duration // what fenceHeard was when the phone was last sent copies to keep, or zero
 	schedule   schedule
 	pruning    pruning
 	purging    purging

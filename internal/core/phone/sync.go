@@ -69,7 +69,11 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 		p.listBacklog(m)
 		l.declared = m.Local
 		l.hurried = false
-		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
+		for _, w := range p.outbox.queue {
+			if w.tried {
+				m.Resent++
+			}
+		}
 	}
 	held := &wire.Inventory{Holdings: p.runStore.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
 	held.Shares, held.Others = p.shareHoldings()
@@ -159,6 +163,9 @@ func (p *Phone) jitter() time.Duration {
 func (p *Phone) onRuns(m *wire.Runs) error {
 	if p.id.retired {
 		return nil // this server has not heard that the phone has erased itself, and others take it to hold nothing
+	}
+	if m.Keep {
+		p.keptAt = p.fenceHeard
 	}
 	if p.link.ack == nil {
 		p.link.ack = &wire.Ack{}

@@ -86,6 +86,11 @@ func (c *chooser) inTail(page event.Span) bool {
 // pieceFor is a want's next piece. A want is open unless all that it needs is on its way already.
 // The piece has no holder if it has to wait.
 func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
+	if w.stage == Tail && !w.coded {
+		if piece, ok := c.endFor(w); ok {
+			return piece, true
+		}
+	}
 	coming := c.coming[w.page]
 	if !w.admitsAll(coming) {
 		return Piece{}, false

@@ -7,7 +7,7 @@
 //
 // Its invariants:
 //  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
-//     The exception is its portions and its later slices, which seldom overlap (slices.go).
+//     The exceptions are the end of a term (ends.go), and portions and later slices, which seldom overlap (slices.go).
 //  2. A slow phone is asked only for what no fast one has, or for a few bodies that it wrote itself.
 //  3. A holder that has failed to deliver something is not asked for it again on that connection, so a rebuild ends
 //     whatever a phone claims to have.
@@ -113,6 +113,7 @@ type Planner struct {
 	// cut is the holder that was first cut off in each page. It can go on where it stopped, while another holder may have
 	// the page as other bytes, and would start again.
 	cut        map[event.Span]*Holder
+	ends       event.Spans // the last positions of each term
 	recent     []*Holder
 	turn       int         // spreads requests among holders that are equally good
 	shortfalls []shortfall // the worst first
@@ -195,7 +196,9 @@ func (p *Planner) start(piece Piece) {
 // Done ends the request for a piece.
 func (p *Planner) Done(piece Piece, outcome Outcome) {
 	page := piece.Page()
-	i := slices.IndexFunc(p.coming[page], func(other Piece) bool { return other.Holder == piece.Holder && other.Layer == piece.Layer })
+	i := slices.IndexFunc(p.coming[page], func(other Piece) bool {
+		return other.Holder == piece.Holder && other.Layer == piece.Layer && slices.Equal(other.Spans, piece.Spans)
+	})
 	p.coming[page] = slices.Delete(p.coming[page], i, i+1)
 	if len(p.coming[page]) == 0 {
 		delete(p.coming, page)

@@ -121,6 +121,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	clear(p.byPage)
 	p.shortfalls = nil
 	p.stale = false
+	p.ends = endsOf(extent)
 	pieces := slices.Collect(extent.ByPage())
 	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
 	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/terms"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -74,10 +75,20 @@ func (s *Server) pump() {
 	if s.cfg.Rehearsal != nil && s.cfg.Rehearsal.Yields() || s.ahead() {
 		return
 	}
+	s.askHolders()
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
 	hold := s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && s.air.transfers.Downloads(transfer.Bulk) > 0
 	hold = hold || s.writes.replicator.Crowded()
-	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.rebuild.planner.Stage()], HoldRoutine: hold})
+	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: s.historyWeight(), HoldRoutine: hold})
+}
+
+// historyWeight is nothing while the first handshakes are queueing for the air, since no write is stamped until they end.
+func (s *Server) historyWeight() float64 {
+	crowdExpected := s.terms.SinceRoster() < terms.ListenFor && wire.LongestStagger(s.roster.Size()) > 0
+	if crowdExpected && s.air.transfers.Air().HandshakesQueue(s.now.Mono) {
+		return 0
+	}
+	return historyWeights[s.rebuild.planner.Stage()]
 }
 
 // ahead reports whether the air has outrun the disk. What comes in waits in memory, so no more is asked for.
@@ -115,13 +126,17 @@ func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
 // rate tells the planner how a client's link compares with the best, which moves.
 func (s *Server) rate(h *client) {
 	m := s.mediumOf(h)
-	wasSlow := h.Slow()
+	wasSlow, wasMeasured := h.Slow(), h.Measured
 	h.Measured = h.Link.Measured()
 	h.Promising = m.Promising(&h.Link)
 	h.Slowness = m.Slowness(&h.Link)
 	if h.Slow() && !wasSlow && h.Session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
 		s.endUploads(func(u *upload) bool { return u.session == h.Session && u.isHistory() })
+		// A holder that is slow from the first has sent little. Later timings may only have met a crowd of handshakes.
+		s.endUploads(func(u *upload) bool {
+			return u.session == h.Session && u.carried != nil && !wasMeasured && s.writes.holders.QuickerHolderHas(u.carried)
+		})
 		if s.rebuild.planner.Busy() {
 			s.rebuild.fetcher.Resurvey()
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lifeboat/internal/core/holders"
-	"lifeboat/internal/core/outboxes"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
@@ -55,18 +54,18 @@ func (s *Server) awaitForHolders(set event.Spans) (unsafe event.Spans) {
 	return unsafe
 }
 
-// askHolder uses a turn to ask for carried writes, and returns the airtime of the request. That is zero if none is due.
-func (s *Server) askHolder(turn outboxes.Turn) time.Duration {
-	if turn.Kind != transfer.Outboxes || s.terms.Open() == 0 {
-		return 0
+// askHolders does not wait for room on the air. A holder sends only one packet until it is asked for the rest, and it can
+// compress its answer while others are sending theirs.
+func (s *Server) askHolders() {
+	if !s.writes.holders.Any() || s.terms.Open() == 0 {
+		return
 	}
-	ask := s.writes.holders.Next(turn)
-	if ask == nil {
-		return 0
+	turn := s.outboxTurn()
+	for ask := s.writes.holders.Next(turn); ask != nil; ask = s.writes.holders.Next(turn) {
+		u := &upload{Upload: transfer.Upload{Work: bundlingTakes, Awaited: ask.Awaited}, session: ask.From, carried: ask}
+		first, _ := s.startUpload(u, transfer.Outboxes)
+		s.sendNow(ask.From, &wire.AskCarried{Read: first, IDs: ask.IDs})
 	}
-	first, airtime := s.startUpload(&upload{Upload: transfer.Upload{Work: bundlingTakes}, session: ask.From, carried: ask}, turn.Kind)
-	s.sendNow(ask.From, &wire.AskCarried{Read: first, IDs: ask.IDs})
-	return airtime
 }
 
 // openCarried has a holder's answer checked off the server's thread. One that was spoiled on the way counts as empty.

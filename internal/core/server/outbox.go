@@ -26,18 +26,12 @@ func (s *Server) onWaiting(c *session, m *wire.Waiting) {
 
 // askOutbox asks for a batch of one kind, and returns the airtime of the request.
 func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration {
-	if !s.writes.outboxes.Any() && !s.writes.holders.Any() {
+	if !s.writes.outboxes.Any() {
 		return 0
 	}
-	turn := outboxes.Turn{
-		Kind:          kind,
-		OnMedium:      func(h *client) bool { return s.mediumOf(h) == m },
-		HistoryComing: sync.OnceValue(func() bool { return s.rebuild.planner.Busy() || s.ledger.Behind() }),
-		TailComing:    sync.OnceValue(s.tailComing),
-	}
-	if airtime := s.askHolder(turn); airtime > 0 {
-		return airtime
-	}
+	turn := s.outboxTurn()
+	turn.Kind = kind
+	turn.OnMedium = func(h *client) bool { return s.mediumOf(h) == m }
 	if kind != transfer.LiveOutboxes && (s.writes.replicator.NamingBehind() || m.Dozing(s.now.Mono)) {
 		return 0
 	}
@@ -52,8 +46,22 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 	return airtime
 }
 
-func (s *Server) tailComing() bool {
-	return s.rebuild.planner.Stage() == planner.Tail || slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
+// outboxTurn says what history is still to come, for those who decide which waiting writes to ask for.
+func (s *Server) outboxTurn() outboxes.Turn {
+	// The last server's keepers have found this one, and said what they hold, within about this long.
+	const keepersReportIn = 600 * time.Millisecond
+	fetching := s.rebuild.planner
+	return outboxes.Turn{
+		HistoryComing: sync.OnceValue(func() bool { return fetching.Busy() || s.ledger.Behind() }),
+		TailComing:    sync.OnceValue(func() bool { return fetching.Stage() == planner.Tail || s.absorbingTail() }),
+		EndComing: sync.OnceValue(func() bool {
+			return s.terms.SinceRoster() < keepersReportIn && s.terms.Listening() || fetching.EndComing() || s.absorbingTail()
+		}),
+	}
+}
+
+func (s *Server) absorbingTail() bool {
+	return slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
 		return term.Term != s.terms.Open() && s.ledger.Absorbing(term.Last().Page())
 	})
 }

@@ -46,6 +46,7 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 	u.Purpose = u
 	u.Subject = u.session.Client
 	u.Private = u.isOutbox() || u.carried != nil
+	u.Kept = u.isOutbox()
 	if u.carried != nil {
 		u.Subject = [2]any{u.session.Client, u.carried.IDs[0]}
 	}

@@ -115,7 +115,7 @@ func (s *Scheduler) forgotten(now time.Duration, r *request) error {
 	u := r.read.upload
 	if !u.ended {
 		u.Peer.forgotten++
-		if u.Private || u.Peer.forgotten > maxForgotten {
+		if u.Kept || u.Peer.forgotten > maxForgotten {
 			return errForgotten
 		}
 		s.abandon(now, u)

@@ -46,7 +46,7 @@ type Scheduler struct {
 	wiredPeers       int
 	radioPeers       int
 
-	uploads   []*Upload // the oldest first
+	uploads   []*Upload // the oldest first, but for those that were awaited from their start
 	downloads []*download
 	asked     []*Peer // those that may have requests in flight
 	lastID    uint32

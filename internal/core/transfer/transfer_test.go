@@ -174,7 +174,7 @@ func TestAStalledPeerLosesOnlyWhatAnotherCouldSend(t *testing.T) {
 	b := newBench(t)
 	p := b.join(message(100_000, 1))
 	history := b.ask(p, page())
-	outbox := b.ask(p, &Upload{Kind: Outboxes, Subject: p, Private: true})
+	outbox := b.ask(p, &Upload{Kind: Outboxes, Subject: p, Private: true, Kept: true})
 	if stalled, _ := b.Watch(b.now + stallAfter); len(stalled) > 0 {
 		t.Error("it is given up on at once")
 	}
@@ -239,5 +239,15 @@ func TestPeriodicCopiesWaitWhileTheyAreHeld(t *testing.T) {
 	b.Fill(b.now, Priorities{History: 1})
 	if len(p.inbox) == 0 {
 		t.Error("they never go")
+	}
+}
+
+func TestAnUploadThatStaffAwaitOvertakesOthersOfItsKind(t *testing.T) {
+	b := newBench(t)
+	idle, busy := b.join(message(600_000, 1)), b.join(message(600_000, 2))
+	b.ask(idle, &Upload{Kind: Outboxes, Subject: idle, Private: true})
+	b.ask(busy, &Upload{Kind: Outboxes, Subject: busy, Private: true, Awaited: true})
+	if slices.Collect(b.Uploads())[0].Peer != busy.peer {
+		t.Error("the awaited upload is not the first to be served")
 	}
 }

@@ -28,9 +28,10 @@ type Upload struct {
 	Subject any
 
 	Private     bool          // only uploads of the same subject may add to its answer
+	Kept        bool          // its peer must keep the answer until it has sent the end
 	Replaceable bool          // another peer could be asked instead, so it is abandoned if this one stalls
 	Divisible   bool          // other peers may give the very same answer, and so send part of it
-	Awaited     bool          // somebody is waiting for it, so it does not make way if its peer is slow
+	Awaited     bool          // somebody is waiting for it, so it goes before others of its kind, even if its peer is slow
 	Work        time.Duration // how long its peer may take to make the answer; the channel is free meanwhile
 	Expected    int           // about how many bytes the answer has, or zero if that is not known
 	Helps       *Upload       // the one whose answer it is to send part of, or nil
@@ -55,19 +56,23 @@ func (s *Scheduler) Airtime(u *Upload) time.Duration {
 	return u.airtime + s.mediumOf(u.Peer).Airtime(u.Peer.link, u.Unasked())
 }
 
-// Uploads yields those that are under way, the oldest first.
+// Uploads yields those that are under way, in the order that they are served.
 func (s *Scheduler) Uploads() iter.Seq[*Upload] { return slices.Values(s.uploads) }
 
 // Upload starts one. It returns the read that must go in the message that asks for the answer, and that read's airtime.
 func (s *Scheduler) Upload(now time.Duration, u *Upload) (wire.Read, time.Duration) {
 	u.id = s.nextID()
-	s.uploads = append(s.uploads, u)
+	place := slices.IndexFunc(s.uploads, func(other *Upload) bool { return u.Awaited && !other.Awaited && other.Kind == u.Kind })
+	if place < 0 {
+		place = len(s.uploads)
+	}
+	s.uploads = slices.Insert(s.uploads, place, u)
 	first := answer.Range{To: s.mediumOf(u.Peer).Size(u.Peer.link)}
 	if u.Helps != nil {
 		u.helps = u.Helps.answer
 	}
 	switch {
-	case u.Work > 0:
+	case u.Work > 0 && u.Peer.link.Measured(): // one packet would not show a new peer's speed
 		first.To = firstAfterWork
 	case u.helps != nil, s.begun[u.Subject]:
 		first.To = 0

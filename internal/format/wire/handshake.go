@@ -128,8 +128,8 @@ type Report struct {
 	Copied  bool
 	// Recent is how many milliseconds ago the last few of those were written, the oldest first, if that was lately.
 	Recent []int64
-	// Resent is set if any of those may have reached an earlier server.
-	Resent bool
+	// Resent is how many of those may have reached an earlier server.
+	Resent int
 	// Stamped is the positions of the client's own writes that are not yet safe.
 	Stamped event.Spans
 	// Appetite goes with each request to sync, and with the first report on a connection, so that a new server can use a

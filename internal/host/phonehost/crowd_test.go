@@ -61,7 +61,7 @@ func TestIdlePhonesSpreadTheirHandshakesAndAWriteStartsOneAtOnce(t *testing.T) {
 		if wait := longestWait(time.Second); wait != 0 {
 			t.Errorf("a phone that has only just lost its server waits %s", wait)
 		}
-		if wait := longestWait(time.Minute); wait < longestStagger/2 || wait > longestStagger {
+		if wait := longestWait(time.Minute); wait < wire.LongestStagger(180)/4 || wait > wire.LongestStagger(180)/2 {
 			t.Errorf("after an outage, handshakes are spread over %s", wait)
 		}
 		time.AfterFunc(100*time.Millisecond, func() { f.write(t) })
@@ -72,4 +72,21 @@ func TestIdlePhonesSpreadTheirHandshakesAndAWriteStartsOneAtOnce(t *testing.T) {
 			t.Errorf("a phone with a fresh write waits %s", wait)
 		}
 	})
+}
+
+func TestAfterALongOutageFewIdlePhonesStartInTheFirstSecond(t *testing.T) {
+	const draws = 10_000
+	early := 0
+	for range draws {
+		wait := drawStagger(phone.Status{Phones: 180, Local: 400})
+		if wait > wire.LongestStagger(180) {
+			t.Fatalf("a phone waits %s, which is longer than a server allows for", wait)
+		}
+		if wait < time.Second {
+			early++
+		}
+	}
+	if early < draws/10 || early > draws/4 { // a term opens on a tenth of them
+		t.Errorf("%d of %d start within a second", early, draws)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -16,14 +17,10 @@ import (
 // write on starts at once.
 
 const (
-	// The handshakes of so many phones are soon over, even if they all come together.
-	smallCrowd = 64
-	// Handshakes are spread over this long for each further phone.
-	staggerPerPhone = 12 * time.Millisecond
-	// longestStagger is shorter than the time for which a new server listens for phones.
-	longestStagger = 1400 * time.Millisecond
-	// Staff may still be watching a write that was made this long ago.
-	freshWrite = 600 * time.Millisecond
+	// A server takes about this much airtime to get one waiting write, and to have it named.
+	airtimePerWrite = 20 * time.Microsecond
+	// A write that was made this long ago may be newer than the server, which a phone looks for about this often.
+	freshWrite = 450 * time.Millisecond
 )
 
 // writeNews tells a waiting handshake when staff write on the phone. The host's lock guards it.
@@ -45,14 +42,16 @@ func (w *writeNews) noteWrites(notices []phone.Notice) {
 
 // awaitTurn is called when something answers at a server's address, and returns when the handshake should begin.
 // Early in a search the server has probably been there all along, so there is no crowd to wait for. Nor does a phone
-// wait that carries others' writes, since a new server needs those first.
+// wait that carries others' writes, or keeps the last server's newest, since a new server needs those first.
 func (h *Host) awaitTurn(ctx context.Context, searched time.Duration) {
 	var stagger time.Duration
 	var written <-chan struct{}
 	h.Do(func(p *phone.Phone, now clock.Now) {
 		p.ServerAnswers(now)
-		if status := p.Status(); searched > earlySearch && status.Carried <= status.Local && time.Since(h.writes.last) > freshWrite {
-			stagger = min(time.Duration(status.Phones-smallCrowd)*staggerPerPhone, longestStagger)
+		status := p.Status()
+		needed := status.Carried > status.Local || p.WasKeeper()
+		if searched > earlySearch && !needed && time.Since(h.writes.last) > freshWrite {
+			stagger = drawStagger(status)
 		}
 		if h.writes.next == nil {
 			h.writes.next = make(chan struct{})
@@ -63,8 +62,16 @@ func (h *Host) awaitTurn(ctx context.Context, searched time.Duration) {
 		return
 	}
 	select {
-	case <-time.After(rand.N(stagger)):
+	case <-time.After(stagger):
 	case <-written:
 	case <-ctx.Done():
 	}
+}
+
+// drawStagger picks how long an idle phone waits. If every phone has a backlog like this one's, the server has seconds of
+// work ahead, and it needs the air first for the backlogs that staff are waiting behind. Idle phones then tend to come late.
+func drawStagger(status phone.Status) time.Duration {
+	longest := wire.LongestStagger(status.Phones)
+	backlogs := min(time.Duration(status.Phones)*time.Duration(status.Local)*airtimePerWrite, longest/2)
+	return max(rand.N(longest/2+backlogs+1), rand.N(2*backlogs+1))
 }
