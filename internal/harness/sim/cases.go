@@ -34,6 +34,7 @@ const (
 	CameFromHolder Case = "a server had a write from its holder"
 	Converted      Case = "a holder was sent outlines to keep"
 	AuthorSpared   Case = "an author was spared sending its backlog"
+	SleptInPocket  Case = "a pocketed phone decided to sleep"
 	CarriedLocked  Case = "a holder locked what it carried"
 
 	WriteSeen     Case = "an app showed a colleague's write with no server"
@@ -50,7 +51,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	KitChanged, ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
-	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, Converted, AuthorSpared, WriteSeen, HeardChecked, ViewsDemanded,
+	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, SleptInPocket, Converted, AuthorSpared, WriteSeen, HeardChecked, ViewsDemanded,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -34,6 +34,8 @@ type client struct {
 	deletions int           // its disk's, as of the last batch
 	ran       time.Duration // since its start, less any pause
 	hindered  bool          // soon after its start, its reads failed or were slow
+
+	toldOffline bool // its engine was last told that the device has no network
 }
 
 func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {
@@ -100,6 +102,7 @@ func (c *client) hangUp() {
 func (c *client) act() {
 	out := c.engine.Drain(c.world.clock(*c.offset))
 	c.showPosts()
+	c.checkSleep()
 	k := c.link
 	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && idle(out.Peers) && !c.disk.Dirty() {
 		return

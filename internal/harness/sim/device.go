@@ -43,6 +43,9 @@ type device struct {
 	// heardAsImagedBy is the server that has admitted it in that boot, and in no later one.
 	heardAsImagedBy *leader
 
+	hasQuietMode bool // it has been in a pocket
+	pocketed     int
+
 	written     int
 	leastBudget int
 }
@@ -130,8 +133,9 @@ func (d *device) tick() {
 		return
 	}
 	d.noteHeard()
+	d.tendPocket()
 	d.tendPeers()
-	if d.offline > 0 || d.asleep > 0 && !c.engine.Status().Busy {
+	if d.offline > 0 || d.sleeps() && !c.engine.Status().Busy {
 		c.hangUp()
 	} else if c.link == nil {
 		d.findServer()

@@ -23,11 +23,14 @@ func (w *World) expect(l line) error {
 
 func (w *World) factsOf(subject string) (map[string]any, error) {
 	if phones, err := scenario.ParseSelector(subject); err == nil {
-		var local, stamped, copied, carried, locked, converted, seen, silent int
+		var asleep, local, stamped, copied, carried, locked, converted, seen, silent int
 		follow := map[string]bool{}
 		for _, n := range phones.List(len(w.phones)) {
 			status := w.phones[n].app.engine.Status()
 			follow[w.nameOfKit(w.phones[n].app.engine.Roster().Kit())] = true
+			if w.phones[n].sleeps() {
+				asleep++
+			}
 			local += status.Local
 			stamped += status.Stamped
 			copied += status.Copied
@@ -43,7 +46,7 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		}
 		return map[string]any{
 			"local": local, "stamped": stamped, "copied": copied, "carried": carried, "locked": locked,
-			"converted": converted, "seen": seen, "silent": silent, "kit": strings.Join(slices.Sorted(maps.Keys(follow)), "+"),
+			"converted": converted, "seen": seen, "silent": silent, "asleep": asleep, "kit": strings.Join(slices.Sorted(maps.Keys(follow)), "+"),
 		}, nil
 	}
 	m := w.machine(subject)

@@ -62,7 +62,7 @@ func (d *device) tendPeers() {
 			c.engine.Mesh().Listening([]string{c.address}, d.chosenBy(w.powered))
 		}
 	}
-	c.engine.Mesh().SetEnabled(w.clock(d.offset), d.offline == 0 && d.asleep == 0)
+	c.engine.Mesh().SetEnabled(w.clock(d.offset), d.offline == 0 && !d.sleeps())
 	d.tendScreen()
 }
 

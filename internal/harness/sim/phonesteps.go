@@ -30,6 +30,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	scenario.PhoneOffline:        func(d *device, l line) { d.world.lasting(l, func(by int) { d.offline += by }) },
 	scenario.PhoneBlackholed:     func(d *device, l line) { d.world.lasting(l, func(by int) { d.blackholed += by }) },
 	"phone_garbled":              func(d *device, l line) { d.world.lasting(l, func(by int) { d.garbled += by; d.hangUp() }) },
+	"phone_pocketed":             (*device).pocket,
 	"phone_paused":               (*device).freeze,
 	scenario.PhoneFrozen:         (*device).freeze,
 	"phone_disk_slow":            func(d *device, l line) { d.disk.slow(l) },
