@@ -43,6 +43,9 @@ func newPhoneAppCommand() *cobra.Command {
 	flags.StringVar(&o.Zone, "zone", "", "the `NAME` of this device's time zone, which a site that has none takes")
 	flags.BoolVar(&o.shell, "shell", false, "talk with a platform's shell on standard input and output, and sleep while the device is in a pocket")
 	flags.StringVar(&o.binder, "bind-sockets", "", "the `ADDRESS` of a Unix socket at which the shell ties sockets to the Wi-Fi")
+	// The browser tests tell stories of phones that cannot reach each other, and play them on both hosts.
+	flags.BoolVar(&o.NoHub, "test-no-hub", false, "do not listen for other phones; only for a site on loopback")
+	flags.Lookup("test-no-hub").Hidden = true
 	return cmd
 }
 

@@ -127,3 +127,9 @@ export const updateReady = () => Boolean(kept?.whole && running && kept.release.
 
 /** Whether the server will not admit this phone until it has restarted in the newer release. */
 export const updateNeeded = () => updateReady() && kept?.release.protocol !== running?.protocol;
+
+/**
+ * The address of a server that will not admit this release, if someone must install the new one. A browser updates itself.
+ * @returns {string | undefined}
+ */
+export const reinstallFrom = () => undefined;

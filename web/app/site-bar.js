@@ -1,13 +1,14 @@
 // The bar above every screen, the lock included. It names the site, and says what is wrong with the app itself.
 import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
-import { incomplete, updateNeeded } from "./install.js";
+import { incomplete, reinstallFrom, updateNeeded } from "./install.js";
 import { part } from "./parts.js";
 import { currentSite, otherSites } from "./sites.js";
 
 function warnings() {
   const unsent = otherSites().filter(([, site]) => site.unsaved > 0 && !site.practice);
   const mistakenFor = currentSite()?.mistakenFor;
+  const newerServer = reinstallFrom();
   return [
     mistakenFor && t("sites.mistaken", { site: mistakenFor }),
     ...unsent.map(([, site]) =>
@@ -15,6 +16,7 @@ function warnings() {
     ),
     incomplete() && t("start.incomplete"),
     updateNeeded() && t("start.out_of_date"),
+    newerServer && t("native.reinstall", { address: `${newerServer}/lifeboat.apk` }),
   ];
 }
 

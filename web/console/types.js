@@ -52,6 +52,7 @@
  * @property {string} role
  * @property {boolean} online
  * @property {boolean} heard
+ * @property {string} [copied_locked]
  * @property {string} [known_until]
  * @property {boolean} sending
  * @property {boolean} slow

@@ -17,10 +17,12 @@ function requestNow(method, path, body) {
   return JSON.parse(request.responseText);
 }
 
-/** @type {{ version: string, settings: object } | undefined} */
+/** @typedef {{ version: string, protocol: number, settings: object }} Device */
+
+/** @type {Device | undefined} */
 let known;
 
-/** The program's version and the stored settings. @returns {{ version: string, settings: object }} */
+/** The program's version and the stored settings. @returns {Device} */
 export const device = () => (known ??= requestNow("GET", "/device"));
 
 /** Has the settings read again, since another tab may have changed them. */

@@ -4,7 +4,7 @@ import { call } from "./engine.js";
 import { askAbout, currentSite, noteSite } from "./sites.js";
 /** @import * as Browser from "../app/install.js" */
 
-const askEveryMs = 5_000;
+const askEveryMs = 30_000;
 
 export class CutShort extends Error {}
 /** @type {typeof Browser.installed} */
@@ -20,15 +20,23 @@ export const updateNeeded = () => false;
 /** @type {typeof Browser.version} */
 export const version = () => device().version;
 
-/**
- * Learns the site's name, which a phone that joined from the command line has not been told.
- * @type {typeof Browser.keepInstalled}
- */
-export const keepInstalled = async () => {
-  while (!currentSite()?.name) {
-    await askAbout(await call("servers")).then(
-      ({ statement, from }) => noteSite(statement, from),
-      () => new Promise((rested) => setTimeout(rested, askEveryMs)),
-    );
+/** @type {string | undefined} */
+let newerServer;
+/** @type {typeof Browser.reinstallFrom} */
+export const reinstallFrom = () => newerServer;
+
+/** Learns the site's name, and whether its server has moved on to a protocol that this program does not speak. */
+async function askServer() {
+  const { statement, from } = await askAbout(await call("servers"));
+  if (!currentSite()?.name) noteSite(statement, from);
+  newerServer = statement.release.protocol > device().protocol ? from : undefined;
+}
+
+/** @type {typeof Browser.keepInstalled} */
+export const keepInstalled = async (status) => {
+  for (;;) {
+    if (status().online) newerServer = undefined;
+    if (!status().online || !currentSite()?.name) await askServer().catch(() => {}); // there may be no server
+    await new Promise((rested) => setTimeout(rested, askEveryMs));
   }
 };

@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { openProfile, phoneScreen } from "./browser.js";
 import { Phone } from "./phone.js";
 import { binary, eventually, Site } from "./site.js";
 
@@ -187,10 +186,9 @@ test("a shift on the ward", async (t) => {
   await t.test("a used invitation is refused, with the reason", async () => {
     const link = site.run("invite", "--name", "phone-2");
     execFileSync(binary, ["phone", "join", "--data", join(site.folder, "phone-2"), link]);
-    const browser = await openProfile(join(site.folder, "late"), site.authority, phoneScreen);
-    t.after(() => browser.close());
-    const late = new Phone("", await browser.newPage());
-    await late.page.goto(link);
+    const late = await Phone.blank(site, "late");
+    t.after(() => late.close());
+    await late.openSlip(link);
     await late.press("Join");
     await late.sees(/refused this phone.*used/);
   });

@@ -29,6 +29,7 @@ test("a phone that was closed shows the server's ward, or says what it lacks", a
 
   await t.test("it catches up on what it missed", async () => {
     await phone.page.goto("about:blank");
+    await phone.native?.kill();
     await load(site, writer.stdin, [
       line("P-1", "allergy", { substance: "penicillin" }),
       line("P-2", "discharge", { outcome: "home" }),
@@ -38,7 +39,7 @@ test("a phone that was closed shows the server's ward, or says what it lacks", a
       ...Array.from({ length: 3000 }, (_, n) => line("P-1", "note", { text: `Note ${n}` })),
     ]);
     const want = await serversWard(site, "A");
-    await phone.page.goto(site.url);
+    await phone.page.goto((await phone.native?.start())?.url ?? site.url);
     await phone.enterPin();
     /** @type {string[]} */
     const silentlyWrong = [];

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { openProfile, phoneScreen } from "./browser.js";
+import { browserOnly } from "./native-app.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 import { commandLinePhone, load, phonesWard, serversWard } from "./ward.js";
@@ -26,9 +26,7 @@ const typed = (ms) => new Date(ms).toLocaleString("sv-SE", { timeZone: zone }).r
  * @param {string} timezoneId
  */
 async function enrol(site, name, timezoneId) {
-  const home = join(site.folder, name);
-  const browser = await openProfile(home, site.authority, { ...phoneScreen, timezoneId });
-  const phone = new Phone(home, await browser.newPage());
+  const phone = await Phone.blank(site, name, { zone: timezoneId });
   await phone.join(site.run("invite", "--name", `${name}'s phone`, "--ward", "A"), name);
   return phone;
 }
@@ -234,7 +232,7 @@ test("doses, numbers and times", async (t) => {
     await a.record("Dose", { Drug: "ketamine", [amount]: "20 mg" }, "recorded as having died");
   });
 
-  await t.test("a phone that is a year slow says so, and goes by the site's time", async () => {
+  await t.test("a phone that is a year slow says so, and goes by the site's time", browserOnly, async () => {
     await setClock(c, -yearMs);
     await c.sees("This phone's clock is 365 days slow.");
     await c.openChart("P-1");
@@ -247,7 +245,7 @@ test("doses, numbers and times", async (t) => {
     assert.ok(Math.abs(site.events().at(-1).time - Date.now()) < hourMs / 6);
   });
 
-  await t.test("notices of late doses do not push a double dose off the chart", async () => {
+  await t.test("notices of late doses do not push a double dose off the chart", browserOnly, async () => {
     await admit("P-4");
     await a.record("Order", { Drug: "ketamine", IV: true, Once: true, [amount]: "20 mg" });
     await b.openChart("P-4");
@@ -266,34 +264,38 @@ test("doses, numbers and times", async (t) => {
   assert.deepEqual([...a.errors, ...b.errors, ...c.errors], []);
 });
 
-test("a dose reaches the board though the clock is set back while its line waits to be folded", async (t) => {
-  const site = await Site.found();
-  t.after(() => site.destroy());
-  const writer = await commandLinePhone(site, "writer");
-  t.after(() => writer.kill());
-  /** @type {(kind: string, body: object) => string} */
-  const line = (kind, body) => JSON.stringify({ type: "patient", key: "P-1", kind, body });
-  await load(site, writer.stdin, [
-    line("register", { ward: "A" }),
-    line("drug_order", { drug: "morphine", every_h: 4 }),
-    ...Array.from({ length: 1200 }, () => line("note", {})), // a long chart's line waits longest
-  ]);
-  const phone = await Phone.enrol(site, { name: "browser", carer: "Amina" });
-  t.after(() => phone.close());
-  const agrees = async () =>
-    assert.deepEqual(await phonesWard(phone), { ...(await serversWard(site, "A")), lacks: "" });
-  await eventually(agrees);
+test(
+  "a dose reaches the board though the clock is set back while its line waits to be folded",
+  browserOnly,
+  async (t) => {
+    const site = await Site.found();
+    t.after(() => site.destroy());
+    const writer = await commandLinePhone(site, "writer");
+    t.after(() => writer.kill());
+    /** @type {(kind: string, body: object) => string} */
+    const line = (kind, body) => JSON.stringify({ type: "patient", key: "P-1", kind, body });
+    await load(site, writer.stdin, [
+      line("register", { ward: "A" }),
+      line("drug_order", { drug: "morphine", every_h: 4 }),
+      ...Array.from({ length: 1200 }, () => line("note", {})), // a long chart's line waits longest
+    ]);
+    const phone = await Phone.enrol(site, { name: "browser", carer: "Amina" });
+    t.after(() => phone.close());
+    const agrees = async () =>
+      assert.deepEqual(await phonesWard(phone), { ...(await serversWard(site, "A")), lacks: "" });
+    await eventually(agrees);
 
-  const lastKind = () =>
-    phone.page.evaluate(`import("/app/engine.js").then(async ({ call }) =>
+    const lastKind = () =>
+      phone.page.evaluate(`import("/app/engine.js").then(async ({ call }) =>
       (await call("chart", { key: "P-1", lines: 1 })).timeline[0].kind)`);
-  await lastKind();
-  await eventually(agrees);
-  await load(site, writer.stdin, [line("drug_dose", { drug: "morphine" })]);
-  await eventually(async () => assert.equal(await lastKind(), "drug_dose"));
-  await setClock(phone, -hourMs);
-  await eventually(agrees);
-});
+    await lastKind();
+    await eventually(agrees);
+    await load(site, writer.stdin, [line("drug_dose", { drug: "morphine" })]);
+    await eventually(async () => assert.equal(await lastKind(), "drug_dose"));
+    await setClock(phone, -hourMs);
+    await eventually(agrees);
+  },
+);
 
 /**
  * Moves a phone's clock, for the page and for the engine's worker, and opens the lock that this sets off.

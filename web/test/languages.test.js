@@ -17,7 +17,7 @@ test("languages", async (t) => {
   const ar = messages("ar");
 
   await t.test("a phone joins in Arabic", async () => {
-    await phone.page.goto(site.run("invite", "--name", "A-1", "--ward", "A"));
+    await phone.openSlip(site.run("invite", "--name", "A-1", "--ward", "A"));
     await phone.press("العربية");
     await phone.sees(ar("join.title"));
     await phone.sees(ar("language.notice"));

@@ -104,7 +104,7 @@ test("the second nurse is warned of both drugs", async (t) => {
   });
 
   await t.test("alone, the phone keeps what it was shown, until a server has it too", async () => {
-    await Promise.all([store.kill(), amal.page.close()]);
+    await Promise.all([store.kill(), amal.close()]);
     await bea.sees("This phone is alone.");
     await bea.openChart("P-3");
     await site.serve("--kit", site.kit);
@@ -121,12 +121,12 @@ test("the second nurse is warned of both drugs", async (t) => {
 test("she is warned after two groups that were apart have met", async (t) => {
   const { site, desk, store, amal, bea } = await ward(t);
   // Each group is a nurse and a hub, and runs only while the other does not.
-  await Promise.all([bea.page.close(), desk.kill()]);
+  await Promise.all([bea.close(), desk.kill()]);
   await site.destroy();
   await amal.sees(inTouch);
   await treat(amal, "P-2");
   await amal.record("Dose", { Drug: "paracetamol", [amount]: "1 g" }, /No word from .*bea/); // so its hub has had the rest
-  await amal.page.close();
+  await amal.close();
   store.pause();
 
   desk.start();

@@ -1,13 +1,14 @@
 // The engine of one test phone, when the tests run against `lifeboat phone app` in place of the browser's own engine.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { basename, dirname } from "node:path";
 import { createInterface } from "node:readline";
 import { binary } from "./site.js";
 
-/** Whether this run is against the native host. `npm run test:native` sets that. */
-export const nativeHost = process.env.LIFEBOAT_HOST === "native";
+/** Whether this run is against the native host: it was started by one of the files in on-native/, which import the tests. */
+export const nativeHost = basename(dirname(process.argv[1] ?? "")) === "on-native";
 
-/** Options for a test of something that only the browser's host has, such as its storage or its service worker. */
+/** Options for a test of something that only the browser's host has, such as a clock that a test can set. */
 export const browserOnly = { skip: nativeHost && "only the browser's host has this" };
 
 export class NativeApp {
@@ -16,14 +17,18 @@ export class NativeApp {
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #process;
 
-  /** @param {string} data Its folder. */
-  constructor(data) {
+  /**
+   * @param {string} data Its folder.
+   * @param {{ zone?: string, hub?: boolean }} [options] It is no hub by default, so that in an outage it is as alone as a browser.
+   */
+  constructor(data, { zone = Intl.DateTimeFormat().resolvedOptions().timeZone, hub = false } = {}) {
     this.data = data;
+    this.command = ["phone", "app", "--data", data, "--zone", zone, `--test-no-hub=${!hub}`];
     process.on("exit", () => this.#process?.kill("SIGKILL"));
   }
 
   async start() {
-    const started = spawn(binary, ["phone", "app", "--data", this.data], { stdio: ["ignore", "pipe", "ignore"] });
+    const started = spawn(binary, this.command, { stdio: ["ignore", "pipe", "ignore"] });
     this.#process = started;
     for await (this.url of createInterface(started.stdout)) return this;
     throw new Error("lifeboat phone app did not start");

@@ -4,6 +4,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
+import { nativeHost } from "./native-app.js";
 import { Phone } from "./phone.js";
 import { binary, eventually } from "./site.js";
 import { storedText } from "./stored.js";
@@ -64,6 +65,7 @@ export class NativePhone {
 export async function enrolAmongHubs(t, site, name, hubs) {
   const phone = await Phone.enrol(site, { name, carer: "Amina" });
   t.after(() => phone.close());
+  if (nativeHost) return phone; // it can search for them
   const stored = async () => new Set((await storedText(phone.page)).match(/webrtc=\d+\/.{43}/g)).size;
   await eventually(async () => assert.equal(await stored(), hubs));
   return phone;

@@ -38,22 +38,26 @@ export class Phone {
    * Makes a new profile that has not opened the app. It trusts the site's certificate, unless its engine is native.
    * @param {Site} site
    * @param {string} name
+   * @param {{ zone?: string, hub?: boolean }} [options] Only a native engine can be a hub.
    */
-  static async blank(site, name) {
+  static async blank(site, name, options = {}) {
     const home = join(site.folder, name);
-    const browser = await openProfile(home, nativeHost ? undefined : site.authority, phoneScreen);
+    const browser = await openProfile(home, nativeHost ? undefined : site.authority, {
+      ...phoneScreen,
+      timezoneId: options.zone,
+    });
     const phone = new Phone(home, await browser.newPage());
-    if (nativeHost) phone.native = await new NativeApp(join(home, "engine")).start();
+    if (nativeHost) phone.native = await new NativeApp(join(home, "engine"), options).start();
     return phone;
   }
 
   /**
    * Enrols a new profile in a ward, and signs its carer in.
    * @param {Site} site
-   * @param {{ name: string, carer: string, ward?: string }} who
+   * @param {{ name: string, carer: string, ward?: string, hub?: boolean }} who
    */
-  static async enrol(site, { name, carer, ward = "A" }) {
-    const phone = await Phone.blank(site, name);
+  static async enrol(site, { name, carer, ward = "A", hub }) {
+    const phone = await Phone.blank(site, name, { hub });
     await phone.join(site.run("invite", "--name", name, "--ward", ward), carer);
     return phone;
   }

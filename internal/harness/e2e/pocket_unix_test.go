@@ -89,6 +89,7 @@ func (p *pocket) obey(line string) {
 		p.origin, p.secret, _ = strings.Cut(rest, "/?secret=")
 		return
 	}
+	fmt.Fprintln(&p.log, time.Now().Format(time.TimeOnly), "told its shell:", line)
 	p.alarm.Stop()
 	if p.asleep = word == "sleep"; !p.asleep {
 		p.resume("")

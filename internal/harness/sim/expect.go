@@ -63,7 +63,8 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
 		"counted": m.leader.core.Snapshot().Counted().Len(), "checkpoint": verdict, "signed_for": earlier.Events,
 		"pending": len(status.Pending), "stale": status.Stale, "from_holders": status.FromHolders, "hubs": m.leader.committed().Exposure().Hubs,
-		"kit":       w.nameOfKit(m.leader.core.Roster().Kit()),
-		"held_acts": status.HeldActs, "coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
+		"kit":           w.nameOfKit(m.leader.core.Roster().Kit()),
+		"copied_locked": copiedLocked(status),
+		"held_acts":     status.HeldActs, "coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)
 }

@@ -3,7 +3,7 @@ import { h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { roleSelect } from "../roles.js";
 import { card, careful, table } from "../ui.js";
-import { count, lastContact } from "../words.js";
+import { count, lastContact, moment } from "../words.js";
 import { receiveCard } from "./receive.js";
 
 /** @import { Phone, Screen } from "../types.js" */
@@ -20,6 +20,9 @@ function state(phone) {
   if (phone.written_off) return h("span", { class: "quiet" }, "Written off");
   return phone.heard ? "Away" : h("span", { class: "warn" }, "Not heard from");
 }
+
+/** @param {Phone} phone */
+const copiedLocked = ({ copied_locked: time }) => (time ? moment(time) : h("span", { class: "quiet" }, "Not seen"));
 
 /**
  * @param {string} name
@@ -105,6 +108,7 @@ export const phones = () => ({
       p.ward,
       state(p),
       p.online ? "Now" : lastContact(p),
+      copiedLocked(p),
       changeRole(p),
       actions(p),
     ]);
@@ -119,7 +123,7 @@ export const phones = () => ({
       card(
         count(rows.length, "phone"),
         advice,
-        table(["Phone", "Ward", "State", "Last contact", "Role", ""], rows),
+        table(["Phone", "Ward", "State", "Last contact", "Copied while locked", "Role", ""], rows),
         h("p", {}, h("button", { type: "button", onclick: revokeTicked }, "Shut out the ticked phones")),
       ),
     );

@@ -36,6 +36,7 @@ type Config struct {
 	SyncPeriod time.Duration // by default, the engine's
 	Powered    bool          // the device is always on
 	NoMDNS     bool
+	NoHub      bool   // like a browser, it dials other phones and does not listen for them
 	Port       int    // on which to listen for other phones, if it is free
 	Shell      *Shell // nil on a laptop, which is always awake and keeps its keys in files
 	Log        *slog.Logger
@@ -98,8 +99,14 @@ func (p *Phone) changeSettings(changes []byte) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	before := p.settings.store()
-	if err := p.settings.change(changes); err != nil || p.settings.store() == before {
+	if err := p.settings.change(changes); err != nil {
 		return err
+	}
+	if err := p.settings.save(); err != nil {
+		p.cfg.Log.Error("cannot store the settings yet", "error", err)
+	}
+	if p.settings.store() == before {
+		return nil
 	}
 	err := p.closeSite()
 	p.openSite()
@@ -138,9 +145,10 @@ func (p *Phone) Run(ctx context.Context) {
 		rest = tendEvery
 		p.mu.Lock()
 		s := p.site
+		_ = p.settings.save() // the first failure has been logged
 		p.mu.Unlock()
 		if s == nil || s.app.Host() == nil {
-			p.cfg.Shell.takeAlarm()
+			p.cfg.Shell.passOn(func(quiet.Device, bool) {})
 			p.cfg.Shell.follow(quiet.Decision{Sleep: time.Hour}) // there is nothing to copy
 			continue
 		}

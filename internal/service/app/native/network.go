@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/quiet"
 	"lifeboat/internal/host/discovery"
 	"lifeboat/internal/host/nearby"
 	"lifeboat/internal/host/phonehost"
@@ -29,25 +30,23 @@ func (s *site) startHost(engine *phone.Phone, cfg phonehost.Config) (host *phone
 		others.Charging = func() bool { return shell.currentDevice().Charging }
 	}
 	host = phonehost.Start(engine, cfg)
+	if s.cfg.NoHub {
+		return host, func() {}
+	}
 	return host, others.Serve(host)
 }
 
 // followDevice tells the engine what the shell has said.
 func (s *site) followDevice(ctx context.Context, host *phonehost.Host) {
-	shell := s.cfg.Shell
-	if shell == nil {
-		return
-	}
-	device := shell.currentDevice()
-	device.InUse = device.InUse || recent(&s.shownAt) || s.joins.Load() > 0
-	device.Charging = device.Charging || s.cfg.Powered
-	host.SetDevice(device)
-	if shell.alarmRang() {
-		host.Do((*phone.Phone).Wake)
-		// A decision to sleep that was made before the alarm must not be taken for its answer.
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = host.Flush(ctx) // it times out if the disk is full
-		shell.takeAlarm()
-	}
+	s.cfg.Shell.passOn(func(device quiet.Device, wake bool) {
+		device.InUse = device.InUse || recent(&s.shownAt) || s.joins.Load() > 0
+		device.Charging = device.Charging || s.cfg.Powered
+		host.SetDevice(device)
+		if wake {
+			host.Do((*phone.Phone).Wake)
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			_ = host.Flush(ctx) // after this no earlier decision is still on its way; it times out if the disk is full
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/service/app/about"
 	"lifeboat/web"
@@ -61,7 +62,7 @@ func answer(largest int64, f func(r *http.Request, body []byte) ([]byte, error))
 func (p *Phone) describe(*http.Request, []byte) ([]byte, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return json.Marshal(map[string]any{"version": p.cfg.Version, "settings": p.settings.values})
+	return json.Marshal(map[string]any{"version": p.cfg.Version, "protocol": wire.Version, "settings": p.settings.values})
 }
 
 func (p *Phone) call(r *http.Request, argument []byte) ([]byte, error) {

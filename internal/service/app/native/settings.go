@@ -21,8 +21,9 @@ var storeName = regexp.MustCompile(`^lifeboat(-site-[0-9]{1,6})?$`)
 // settings is the file of what web/app/settings.js remembers. A browser's own storage would not do, since the screens
 // have a new address at each start.
 type settings struct {
-	path   string
-	values map[string]any
+	path    string
+	values  map[string]any
+	unsaved bool
 }
 
 func loadSettings(path string) (*settings, error) {
@@ -63,7 +64,8 @@ func (s *settings) change(changes []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.save(values)
+	s.values, s.unsaved = values, true
+	return nil
 }
 
 // forgetSite drops all that is remembered of the current site, as web/app/sites.js does if a screen is open.
@@ -74,16 +76,19 @@ func (s *settings) forgetSite() error {
 	for _, name := range []string{"carer", "carers", "alwaysOn"} {
 		delete(s.values, name)
 	}
-	return s.save(s.values)
+	s.unsaved = true
+	return s.save()
 }
 
-func (s *settings) save(values map[string]any) error {
-	data, err := json.Marshal(values)
+// save writes any changes. If it fails they stay in force, since staff must be able to unlock a phone whose disk is full.
+func (s *settings) save() error {
+	if !s.unsaved {
+		return nil
+	}
+	data, err := json.Marshal(s.values)
 	if err == nil {
 		err = durable.WriteFile(s.path, data)
 	}
-	if err == nil {
-		s.values = values
-	}
+	s.unsaved = err != nil
 	return err
 }

@@ -29,7 +29,8 @@ type Shell struct {
 	mu      sync.Mutex // guards out, and all below
 	device  quiet.Device
 	network string // the last line about it
-	alarm   bool   // the engine has yet to be woken
+	news    bool   // the engine has yet to be woken for the last lines
+	waking  bool   // it is being woken
 	told    string // "awake" or "sleep", whichever the shell was last told; empty if it is owed an answer
 }
 
@@ -66,13 +67,20 @@ func (s *Shell) Listen() {
 func (s *Shell) take(line string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	before := s.device
+	defer func() {
+		if s.device != before { // the device could be suspended again before the engine's next turn
+			s.news = true
+			fmt.Fprintln(s.out, "awake")
+		}
+	}()
 	switch subject, rest, _ := strings.Cut(line, " "); {
 	case line == "screen on", line == "screen off":
 		s.device.InUse = rest == "on"
 	case line == "charging yes", line == "charging no":
 		s.device.Charging = rest == "yes"
 	case line == "alarm":
-		s.alarm = true
+		s.news = true
 	case subject == "network" && rest != s.network:
 		adapters, err := parseNetwork(rest)
 		if err != nil {
@@ -80,10 +88,7 @@ func (s *Shell) take(line string) error {
 		}
 		lan.SetAdapters(adapters)
 		s.network, s.device.Offline = rest, len(adapters) == 0
-		if !s.device.Offline { // the device may be suspended again before the engine's next turn
-			s.alarm = true
-			fmt.Fprintln(s.out, "awake")
-		}
+		s.news = true
 	}
 	return nil
 }
@@ -115,21 +120,21 @@ func (s *Shell) currentDevice() quiet.Device {
 	return s.device
 }
 
-func (s *Shell) alarmRang() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.alarm
-}
-
-// takeAlarm notes that the engine has been woken, so that its next decision is the alarm's answer. The shell may be nil.
-func (s *Shell) takeAlarm() {
+// passOn gives the device's state to the engine, and says whether it must be woken. After that the engine's next
+// decision goes to the shell, changed or not, as the answer to its lines. The shell may be nil.
+func (s *Shell) passOn(tellEngine func(device quiet.Device, wake bool)) {
 	if s == nil {
 		return
 	}
 	s.mu.Lock()
+	device, news := s.device, s.news
+	s.news, s.waking = false, news
+	s.mu.Unlock()
+	tellEngine(device, news)
+	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.alarm {
-		s.alarm, s.told = false, ""
+	if s.waking {
+		s.waking, s.told = false, ""
 	}
 }
 
@@ -141,7 +146,7 @@ func (s *Shell) follow(d quiet.Decision) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.alarm:
+	case s.news || s.waking: // the decision may be older than the news
 	case d.Asleep() && s.told != "sleep":
 		s.told = "sleep"
 		fmt.Fprintln(s.out, "sleep", d.Sleep.Milliseconds())

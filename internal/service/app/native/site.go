@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/service/app"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store/atomicstore"
+	"lifeboat/internal/storage/store/cryptstore"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -48,7 +49,10 @@ func openSite(cfg Config, name string) (_ *site, err error) {
 		s.dir = filepath.Join(cfg.Dir, "sites", name)
 	}
 	options := diskstore.Options{Budget: phone.DefaultBudget, Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable}
-	if s.records, err = folder.OpenPhoneWith(keysOf(s.dir, cfg.Shell), s.dir, options); err != nil {
+	s.records, err = folder.OpenPhoneWith(keysOf(s.dir, cfg.Shell), s.dir, options)
+	if cfg.Shell != nil && (errors.Is(err, folder.ErrNoKey) || errors.Is(err, cryptstore.ErrWrongKey)) { // there is no backup to put back
+		return nil, errors.New("the records cannot be read with this device's key. Restart the phone and, if that does not help, take it to the operator")
+	} else if err != nil {
 		return nil, err
 	}
 	if err := s.openCharts(); err != nil {
@@ -159,6 +163,9 @@ func (s *site) tend(ctx context.Context) (busy bool) {
 }
 
 func (s *site) close() error {
+	if host := s.app.Host(); host != nil {
+		host.Close() // this ends a call that is waiting for a full disk
+	}
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
 	s.closed = true

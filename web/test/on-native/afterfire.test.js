@@ -1,0 +1,1 @@
+import "../afterfire.test.js";

@@ -1,0 +1,1 @@
+import "../blood.test.js";

@@ -1,0 +1,1 @@
+import "../care.test.js";

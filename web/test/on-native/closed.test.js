@@ -1,0 +1,1 @@
+import "../closed.test.js";

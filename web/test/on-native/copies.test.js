@@ -1,0 +1,1 @@
+import "../copies.test.js";

@@ -1,0 +1,1 @@
+import "../details.test.js";

@@ -1,0 +1,1 @@
+import "../doses.test.js";

@@ -1,0 +1,1 @@
+import "../due.test.js";

@@ -1,0 +1,1 @@
+import "../liveview.test.js";

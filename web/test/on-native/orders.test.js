@@ -1,0 +1,1 @@
+import "../orders.test.js";

@@ -1,0 +1,1 @@
+import "../paperwork.test.js";

@@ -1,0 +1,1 @@
+import "../rebuild.test.js";

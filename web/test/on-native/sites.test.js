@@ -1,0 +1,1 @@
+import "../sites.test.js";

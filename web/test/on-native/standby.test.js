@@ -1,0 +1,1 @@
+import "../standby.test.js";

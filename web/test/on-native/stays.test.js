@@ -1,0 +1,1 @@
+import "../stays.test.js";
