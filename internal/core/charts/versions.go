@@ -1,10 +1,7 @@
 package charts
 
 import (
-	"iter"
-
 	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/model/event"
 )
 
 // A SharedVersion changes with whatever can alter a chart that has had no new entry.
@@ -18,24 +15,4 @@ func SharedVersionOf(l *ledger.Ledger, reloads int, holdingBack bool) SharedVers
 		version += 1 << 47
 	}
 	return SharedVersion(version)
-}
-
-// Versions says where every chart has got to.
-type Versions struct {
-	charts ledger.Versions
-	shared SharedVersion
-}
-
-// VersionsOf is cheap to take.
-func VersionsOf(l *ledger.Ledger, shared SharedVersion) Versions {
-	return Versions{charts: l.Versions(), shared: shared}
-}
-
-// Since gives the entities whose entries, or the order of them, may have changed since an earlier moment.
-// If all is set, that is every entity, and any that it leaves out has no chart now.
-func (v Versions) Since(earlier Versions) (changed iter.Seq[event.Entity], all bool) {
-	if v.shared != earlier.shared {
-		return v.charts.Since(ledger.Versions{}), true
-	}
-	return v.charts.Since(earlier.charts), false
 }

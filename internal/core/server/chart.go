@@ -55,9 +55,6 @@ func (s *Server) Glance() Glance {
 	return charts.NewGlance(s.history, read, snapshot, lend)
 }
 
-// Versions is cheap to take.
-func (s *Server) Versions() Versions { return charts.VersionsOf(s.ledger, s.sharedVersion()) }
-
 // Version changes whenever any chart's entries do.
 func (s *Server) Version() uint64 { return s.ledger.Version() + uint64(s.sharedVersion()) }
 

@@ -53,8 +53,6 @@ type (
 	Early = charts.Early
 	// Glance reads many short charts at once.
 	Glance = charts.Glance
-	// Versions says where every chart has got to.
-	Versions = charts.Versions
 )
 
 type (

@@ -155,7 +155,7 @@ func (l *leader) checkChart(patient event.Entity) error {
 		return unlessStale(err)
 	}
 	record := l.world.record
-	record.Fail(l.checkVersion(patient, charts[0].Entries))
+	record.Fail(l.checkVersion(patient, charts[0]))
 	record.Fail(l.checkRow(patient, charts[0]))
 	var entries []event.Entry
 	vouched := true
@@ -192,22 +192,22 @@ func (l *leader) checkRow(patient event.Entity, chart server.Chart) error {
 	return nil
 }
 
-// A reading is a chart at one version.
+// A reading is a chart at one mark of the history.
 type reading struct {
-	versions server.Versions
-	entries  []event.Entry
+	mark  ledger.Mark
+	chart server.Chart
 }
 
 // checkVersion checks that a chart has not changed unless the ledger says so, since stored summaries go by that.
-func (l *leader) checkVersion(entity event.Entity, entries []event.Entry) error {
+func (l *leader) checkVersion(entity event.Entity, chart server.Chart) error {
 	last := l.read[entity]
-	versions := l.core.Versions()
-	l.read[entity] = reading{versions, entries}
-	changed, all := versions.Since(last.versions)
-	if all || slices.Contains(slices.Collect(changed), entity) {
-		return nil
+	changes := l.core.Snapshot().Since(last.mark)
+	l.read[entity] = reading{changes.Mark, chart}
+	changed := changes.Lost || chart.HeldBack != nil || last.chart.HeldBack != nil
+	if err := changes.Charts(func(e event.Entity) { changed = changed || e == entity }); err != nil || changed {
+		return unlessStale(err)
 	}
-	return check.Same(check.Answer{History: last.entries}, check.Answer{History: entries})
+	return check.Same(check.Answer{History: last.chart.Entries}, check.Answer{History: chart.Entries})
 }
 
 func unlessStale(err error) error {

@@ -76,7 +76,6 @@ var mutants = []struct {
 		{"core/server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},
 	}},
 	{"a chart's version ignores its order", check.ErrDiffers, []edit{
-		{"core/charts/versions.go", "v.shared != earlier.shared", "v.shared>>48 != earlier.shared>>48"},
 		{"core/ledger/mark.go", "reordered[page.Bounds])", "reordered[page.Bounds] && false)"},
 	}},
 	{"a page is released before others have it", check.ErrLost, []edit{
