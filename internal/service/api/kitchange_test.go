@@ -17,7 +17,9 @@ import (
 
 func TestManyPhonesAreRevokedAtOnceOrNoneIs(t *testing.T) {
 	s := newSite(t, 5, server.Config{})
-	revoked := func() string { return s.got("status").Get("phones.#(revoked==true)#.name").Raw }
+	revoked := func() string {
+		return gjson.Get(s.do(request{path: v1 + "status"}).Body.String(), "phones.#(revoked==true)#.name").Raw
+	}
 	s.expect(request{path: v1 + "revocations", body: `{"phones":[]}`}, 422, fields{"error": "name the phones"})
 	s.expect(request{path: v1 + "revocations", body: `{"phones":["phone-3","phone-9"]}`}, 422, fields{"error": `"phone-9", so none was revoked`})
 	if revoked() != "[]" {
@@ -29,7 +31,7 @@ func TestManyPhonesAreRevokedAtOnceOrNoneIs(t *testing.T) {
 	s.await(v1+"status", fields{"pending": "[]"})
 	s.stop()
 	s.replace()
-	s.await(v1+"status", fields{"state": "whole"})
+	s.await(v1+"status", fields{"stamping": "true", "unheard": "[]"})
 	if revoked() != `["phone-3","phone-4"]` {
 		t.Errorf("the replacement has revoked %s", revoked())
 	}
