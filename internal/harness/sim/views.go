@@ -102,11 +102,15 @@ func (w *World) vouchesForItself(d *device) bool {
 func (w *World) viewsSettle(l line) {
 	w.copiesSettle(l)
 	phones := slices.DeleteFunc(w.living(), func(d *device) bool { return !w.couldCopy(d) || !w.vouchesForItself(d) })
-	if len(phones) < 2 || slices.ContainsFunc(w.machines, (*machine).running) {
+	hasServer := func() bool { return slices.ContainsFunc(w.machines, (*machine).running) } // a standby may take over at any time
+	if len(phones) < 2 {
 		return
 	}
 	steadySince := w.now
 	w.record.Fail(w.waitFor(patience, func() error {
+		if hasServer() {
+			return nil
+		}
 		if err := hearEachOther(phones); err != nil {
 			steadySince = w.now
 			return err
@@ -116,6 +120,9 @@ func (w *World) viewsSettle(l line) {
 		}
 		return nil
 	}))
+	if hasServer() {
+		return
+	}
 	w.wait(turnPageEvery - w.now%turnPageEvery + time.Second)
 	for _, d := range phones {
 		d.write(w.compose(20))
