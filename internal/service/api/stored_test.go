@@ -410,3 +410,19 @@ func TestOnlyACopiedPhonesChartsAreFoldedAgain(t *testing.T) {
 		t.Errorf("the rows' editions are %v, and were %v", after, before)
 	}
 }
+
+func TestAReadThatIsGivenUpStopsFolding(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	for i := range 50 {
+		s.write(0, line(fmt.Sprint("P-", i), "register", `{"name":"Amal"}`))
+	}
+	ctx, giveUp := context.WithCancel(t.Context())
+	x := indexOn(backendFunc(func(_ context.Context, f func(*server.Server)) error {
+		defer giveUp()
+		return s.host.Do(t.Context(), f)
+	}), memstore.NewFileCache())
+	if _, err := x.Find(ctx, "Amal", time.Time{}); err == nil || x.Progress() != (cases.Progress{Of: 50}) {
+		t.Errorf("it ended with %v, at %+v", err, x.Progress())
+	}
+}

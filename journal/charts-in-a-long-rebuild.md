@@ -1,0 +1,42 @@
+# Why the charts in use took 88 s on a long history
+
+At 17 million events, with 168 terms and 1,200 enrolments, a rebuild gave the charts in use after 88 to 108 s. At 1.3 million it took 11. The snapshot was meant to make those the same.
+Two readings of the code had not found why. A throwaway build that logged the bytes of each kind of message, and the reason for each refused read, did so in three runs.
+
+| Cause | How we knew | Change | Its own gain |
+| --- | --- | --- | --- |
+| The roster was over 1 MiB, and each phone's report listed every term many times | No term opened for 4 to 15 s | Long rosters, reports and plans are deflated | The roster is 103 kB and a report 2.8 kB. The term opens at 2.3 s. |
+| A chart that had been given was refused again | A read failed at 70 s, with "held back until their place is known" | Held-back entries count as not having come, so the snapshot lends them | This was most of the 88 s. It happens only while old pages come out of turn. |
+| The snapshot had only the charts of the newest 16 pages, about eight hours | By reading. The drill's patients are never quiet for so long, so it was not the cause, as we had first guessed. | It has the charts on the phones' own list | A quiet patient's allergies no longer wait for their pages |
+
+## A chart that was taken away
+
+The link from one of a phone's boots to the one before is on the boot's first write. An old page that comes before the pages between is an island: nothing shows that its writes were made before that phone's later ones.
+A rebuild holds such entries back, and a chart with any was refused. So to open one old chart, which fetches its pages first, could take away every long-stay patient's chart for minutes.
+The drill's phones restart only twice. Real ones do so daily, and would have made this far worse.
+
+| Option | Why, or why not |
+| --- | --- |
+| Fetch the pages with the links | Nothing says which they are |
+| Have each volume of the directory vouch that it has no late stamp | It would also free old charts that are opened. But a later server can learn of an earlier stamp, and a chart would then be called caught up in the wrong order. |
+| **Lend the held-back entries from the snapshot** | The snapshot already leaves out any chart that is out of order, and an early chart already says that older records may be missing |
+
+An old chart that is not in use can still wait for a page that it is not in.
+
+## The roster
+
+Each retirement lists every term so far. A shorter record would have been a new format to store, and would need a new argument about revoked servers. Deflate finds the same repetition, for a dozen lines.
+The roster on each phone's disk is as long as before.
+
+## What bounds the rest
+
+That run settled in 270 s, 1.07 times the floor, on four busy cores shared with the phones. It fetched 372 MB, which is 21.7 bytes an event.
+
+| Air | Seconds |
+| --- | --- |
+| History and outboxes | 186 |
+| Copies and receipts going down, and other small turns | 28 |
+| The 20 slow phones' live writes | 23 |
+| Idle | 34 |
+
+Live work takes about a fifth of the air whatever the rebuild does. With no idle air these bytes would take 229 s, or 0.91 times the floor. So 0.75 needs a fifth fewer bytes, and not better scheduling.
