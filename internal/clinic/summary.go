@@ -70,10 +70,6 @@ func (s Site) Family(key string) (map[string]Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.summariseFamily(f)
-}
-
-func (s Site) summariseFamily(f *family) (_ map[string]Summary, err error) {
 	folded := map[person]Summary{}
 	for _, p := range f.people() {
 		folded[p], err = s.summarise(p.Survivor, p)

@@ -126,6 +126,3 @@ func (s Site) Basis(key, kind string) (records record.History, _ error) {
 
 // DonationOf is the same for all the labels of one donation.
 func DonationOf(key string) string { return labelOf(key).donation }
-
-// SameDonation reports whether two keys, or donation numbers, are of one donation.
-func SameDonation(a, b string) bool { return labelOf(a).donation == labelOf(b).donation }

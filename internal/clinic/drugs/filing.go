@@ -11,12 +11,13 @@ import (
 
 // fileDoses puts each dose under its order, earliest first, since a dose that completes an order closes it to later ones.
 func (l *List) fileDoses() {
-	filed := l.filings()
+	namesNoOrder := func(r *record.Record) bool { return r.Field("order") != NoOrder && r.Ref("order") == event.ID{} }
+	filed := l.chart.Knowledge.AgreedFilings(slices.DeleteFunc(l.chart.History.Of(record.KindFiling), namesNoOrder), "order")
 	lastUnnamed := map[string]int64{}
 	similar := map[*name][]*order{}
 	for _, d := range l.doses {
-		if id, found := filed[d.ID]; found && !d.named {
-			d.Order, d.named = id, true
+		if filing := filed[d.ID]; filing != nil && !d.named {
+			d.Order, d.named = filing.Ref("order"), true
 		}
 		candidates := l.findOrder(d, similar)
 		for _, o := range candidates {
@@ -59,27 +60,6 @@ func (d *dose) drugKeys() []string {
 		return []string{d.order.drugKey, d.name.key}
 	}
 	return []string{d.name.key}
-}
-
-// filings gives the order that staff have filed each dose under, which is zero for none. Where two people filed one dose
-// differently, each unaware of the other, it stays unfiled.
-func (l *List) filings() map[event.ID]event.ID {
-	byDose := map[event.ID]record.History{}
-	for _, r := range l.chart.History.Of(record.KindFiling) {
-		if r.Field("order") == NoOrder || r.Ref("order") != (event.ID{}) {
-			for _, id := range r.MovedRecords() {
-				byDose[id] = append(byDose[id], r)
-			}
-		}
-	}
-	filed := map[event.ID]event.ID{}
-	for id, all := range byDose {
-		current := l.chart.Knowledge.Unreplaced(all)
-		if len(current) > 0 && !current.Differ(func(r *record.Record) string { return r.Field("order") }) {
-			filed[id] = current[0].Ref("order")
-		}
-	}
-	return filed
 }
 
 // findOrder gives a dose its order. If the dose names none, that is the one order which fits it best. If it cannot tell,

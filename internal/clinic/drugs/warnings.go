@@ -13,7 +13,7 @@ import (
 )
 
 // onTime is how early a dose may be without a warning.
-const onTime = 30 * minute
+const onTime = int64(record.OnTime / time.Millisecond)
 
 // Warnings gives the reasons to think again before recording a draft, for a patient of a weight in kg, which is zero if
 // it is not known. They are advice: a record of care is always kept.

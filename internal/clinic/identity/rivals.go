@@ -35,9 +35,9 @@ type trait struct {
 
 var traits = []trait{
 	{"name", func(id *Identity) *string { return &id.Name }, sameName},
-	{"sex", func(id *Identity) *string { return &id.Sex }, sameSex},
+	{"sex", func(id *Identity) *string { return &id.Sex }, startAlike},
 	{"age", func(id *Identity) *string { return &id.Age }, sameAge},
-	{"born", func(id *Identity) *string { return &id.Born }, sameBirth},
+	{"born", func(id *Identity) *string { return &id.Born }, startAlike},
 }
 
 func (t trait) differs(a, b *Identity) bool {
@@ -62,8 +62,8 @@ func sameName(a, b string) bool {
 	return within(words(a), words(b)) || within(words(b), words(a))
 }
 
-// sameSex takes M for male, and F for female.
-func sameSex(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+// startAlike takes M for male and F for female, and allows for a date of birth that is only a year or a month.
+func startAlike(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
 
 // sameAge allows for two people's guesses: a fifth of the age, and at least a year.
 func sameAge(a, b string) bool {
@@ -74,9 +74,6 @@ func sameAge(a, b string) bool {
 	}
 	return math.Abs(x-y) <= max(1, max(x, y)/5)
 }
-
-// sameBirth allows for a date that is only a year, or a month.
-func sameBirth(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
 
 // Rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
 // are not compared, since whoever merged them has said that they are one person. It is given the discharge that ended

@@ -172,5 +172,5 @@ func (r *Record) CareTime() int64 {
 
 // ByTimeOfCare compares records by their clocks alone. No two are equal, so the order does not depend on their stamps.
 func ByTimeOfCare(a, b *Record) int {
-	return cmp.Or(cmp.Compare(a.CareTime(), b.CareTime()), cmp.Compare(a.ID.Phone, b.ID.Phone), cmp.Compare(a.ID.Boot, b.ID.Boot), cmp.Compare(a.ID.Counter, b.ID.Counter))
+	return cmp.Or(cmp.Compare(a.CareTime(), b.CareTime()), a.ID.Compare(b.ID))
 }

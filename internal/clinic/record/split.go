@@ -29,6 +29,24 @@ func (r *Record) Withdraws(key string) []event.ID {
 	return nil
 }
 
+// AgreedFilings gives, for each record that some filings list, the one that decides a field of it. Where two people filed a
+// record differently, each unaware of the other, there is none, and it must be sorted again.
+func (k Knowledge) AgreedFilings(filings History, field string) map[event.ID]*Record {
+	byRecord := map[event.ID]History{}
+	for _, filing := range filings {
+		for _, id := range filing.MovedRecords() {
+			byRecord[id] = append(byRecord[id], filing)
+		}
+	}
+	agreed := map[event.ID]*Record{}
+	for id, all := range byRecord {
+		if current := k.Unreplaced(all); len(current) > 0 && !current.Differ(func(r *Record) string { return r.Field(field) }) {
+			agreed[id] = slices.MinFunc(current, ByTimeOfCare)
+		}
+	}
+	return agreed
+}
+
 // Moves gives the key that the last split to name each record took it to.
 func (h History) Moves() map[event.ID]string {
 	return ByLastSplit(h, func(_ *Record, into string) string { return into })

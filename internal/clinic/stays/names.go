@@ -21,27 +21,18 @@ type names struct {
 
 func readNames(h record.History, k record.Knowledge) names {
 	n := names{history: h, byID: map[event.ID]*record.Record{}, byText: map[string]*record.Record{}, filed: map[*record.Record]*record.Record{}}
-	filingsOf := map[*record.Record]record.History{}
+	filings := h.Of(record.KindFiling)
 	targets := map[*record.Record]*record.Record{}
-	for _, filing := range h.Of(record.KindFiling) {
-		listed := n.listedIn(filing)
-		target := n.find(filing.Field("stay"))
-		if filing.Field("stay") == New && len(listed) > 0 {
-			target = slices.MinFunc(listed, record.ByTimeOfCare)
-		}
-		if target == nil {
-			continue
-		}
-		targets[filing] = target
-		for _, r := range listed {
-			filingsOf[r] = append(filingsOf[r], filing)
+	for _, filing := range filings {
+		targets[filing] = n.find(filing.Field("stay"))
+		if listed := n.listedIn(filing); filing.Field("stay") == New && len(listed) > 0 {
+			targets[filing] = slices.MinFunc(listed, record.ByTimeOfCare)
 		}
 	}
-	for r, filings := range filingsOf {
-		// If two people file a record differently, unknown to each other, it must be sorted again.
-		current := k.Unreplaced(filings)
-		if !current.Differ(func(filing *record.Record) string { return filing.Field("stay") }) {
-			n.filed[r] = targets[slices.MinFunc(current, record.ByTimeOfCare)]
+	filings = slices.DeleteFunc(filings, func(filing *record.Record) bool { return targets[filing] == nil })
+	for id, filing := range k.AgreedFilings(filings, "stay") {
+		if r := n.withID(id); r != nil {
+			n.filed[r] = targets[filing]
 		}
 	}
 	return n

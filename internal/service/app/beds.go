@@ -24,7 +24,7 @@ func byBed(board []clinic.Summary) map[stays.Place][]string {
 
 // bedWarnings warns of a registration or a move into a bed that another patient on the board has.
 func (a *App) bedWarnings(w event.Write) (warnings []phrase.Phrase) {
-	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	draft := record.Draft(w.Kind, w.Body, w.Entities...)
 	paperwork := draft.Field("stay") != "" && draft.Field("stay") != stays.New
 	if draft.Kind != record.KindRegister && draft.Kind != record.KindMove || draft.Field("bed") == "" || paperwork {
 		return nil

@@ -35,7 +35,7 @@ func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 
 // doubtsOfColleagues has staff ask before they give a dose that may have been given already.
 func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.Phrase {
-	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Body: w.Body}})
+	draft := record.Draft(w.Kind, w.Body)
 	engine, answered := c.host.Status(), c.askHub(who.Chains)
 	switch doubt := c.doubtOfDoses(who.Chains); {
 	case draft.Kind != record.KindDose || !drugs.Given(draft) || !engine.Enrolled:

@@ -17,7 +17,7 @@ import (
 // nameStay has a record of a patient's care name the stay that its author was shown. If the author has answered that
 // this is a new arrival, it first writes that arrival, and returns it.
 func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
-	draft := record.NewRecord(&event.Entry{Event: event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	draft := record.Draft(w.Kind, w.Body, w.Entities...)
 	draft.Zone = a.zone()
 	key := draft.Key(record.PatientType)
 	answer := draft.Field("stay")
