@@ -15,7 +15,13 @@ New entries are sent to a mirror unasked, so none of that was needed to keep the
 | Pings | After 25 s. A server hangs up after 40. |
 | Syncs | Every 2 minutes once one has brought nothing, and otherwise every 3 s |
 
-Over two idle minutes on loopback, with three phones and 52 bytes of headers a packet, 0.6.0 came to 432 MB a day and this to 3.4.
+| MB a day, from `ss` on loopback, with three idle phones | TCP payload | With 52 bytes of headers a packet |
+| --- | --- | --- |
+| 0.6.0, over 2 minutes | 365 | 432 |
+| Now, over 2 minutes | 0.3 | 3.4 |
+| Now, over 30 minutes | 0.8 | 2.7 |
+
+These are single runs, and the four changes were not measured apart. Most of what is left is headers, TCP's own keep-alives among them.
 
 The cost is that a mirror takes up to 28 s, and not 5, to notice a leader that lost power. A replacement does not wait for a mirror, but it does prefer one, so a mirror beside the site now joins such a rebuild later. A backlog's bodies can reach it up to 2 minutes late.
 

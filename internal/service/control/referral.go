@@ -48,7 +48,7 @@ type AdmitRequest struct {
 // Admitted says what became of a referral.
 type Admitted struct {
 	referral.Intake
-	// Unsafe is how many of the records that were written are on fewer than three phones.
+	// Unsafe is how many of the records that were taken in, now or earlier, are on fewer than three phones.
 	Unsafe int `json:"unsafe"`
 }
 
@@ -171,7 +171,7 @@ func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (ad
 	})
 	written, err := submitAll(ctx, backend, request.By, writes)
 	if err == nil {
-		admitted.Unsafe, err = patientlist.AwaitSafe(ctx, backend, written, request.Patience)
+		admitted.Unsafe, err = patientlist.AwaitSafe(ctx, backend, written.Union(admitted.Earlier()), request.Patience)
 	}
 	return admitted, err
 }

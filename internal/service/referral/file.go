@@ -39,9 +39,10 @@ type Signer struct {
 
 // signed is what a file's encryption covers.
 type signed struct {
-	Packed            []byte // the Contents, as compressed JSON
-	Site, Key         trust.Key
-	ByKit, ByTheirKey trust.Signature
+	Packed    []byte // the Contents, as compressed JSON
+	Site      trust.Key
+	Signer    trust.Cert
+	Signature trust.Signature
 }
 
 func (s signed) message() []byte { return slices.Concat(s.Site[:], s.Packed) }
@@ -63,8 +64,8 @@ func Seal(c Contents, by Signer) (Made, error) {
 	if len(text) > MostBytes {
 		return Made{}, phrase.Error("referral.tooLarge")
 	}
-	s := signed{Packed: pack.Deflate(text), Site: by.Site, Key: by.Cert.Key, ByKit: by.Cert.Signature}
-	s.ByTheirKey = by.Sign(s.message())
+	s := signed{Packed: pack.Deflate(text), Site: by.Site, Signer: by.Cert}
+	s.Signature = by.Sign(s.message())
 
 	code := newCode()
 	var nonce [nonceSize]byte
@@ -90,7 +91,7 @@ func Open(file []byte, code string) (c Contents, _ error) {
 		return c, phrase.Error("referral.wrongCode")
 	}
 	var s signed
-	if pack.DecodeStored(plain, &s) != nil || !s.Key.Signed(trust.ForReferral, s.message(), s.ByTheirKey) {
+	if pack.DecodeStored(plain, &s) != nil || !s.Signer.Key.Signed(trust.ForReferral, s.message(), s.Signature) {
 		return c, phrase.Error("referral.badSignature")
 	}
 	text, err := pack.Inflate(s.Packed, MostBytes)
@@ -103,8 +104,8 @@ func Open(file []byte, code string) (c Contents, _ error) {
 
 // vouch fills in what the signatures prove, whatever the cover itself says of that.
 func (s signed) vouch(c Cover) Cover {
-	c.Certified = trust.Cert{Key: s.Key, Signature: s.ByKit}.From(s.Site)
-	key := s.Key
+	c.Certified = s.Signer.From(s.Site)
+	key := s.Signer.Key
 	if c.Certified {
 		key = s.Site
 	}

@@ -82,6 +82,17 @@ func (c Contents) Wristbands() []string {
 	return []string{c.Cover.Wristband, c.Cover.Wristband + "-R" + mark}
 }
 
+// Earlier gives the positions of what referrals had already brought to the chart.
+func (in Intake) Earlier() event.Spans {
+	var spans []event.Span
+	for _, r := range in.chart.Timeline {
+		if r.Origin() != "" && r.Position.Seq != 0 {
+			spans = append(spans, r.Position.Span())
+		}
+	}
+	return event.SpansOf(spans...)
+}
+
 func (in Intake) unseen(lines []Line) []Line {
 	return slices.DeleteFunc(slices.Clone(lines), func(l Line) bool { return in.have[l.Origin] })
 }

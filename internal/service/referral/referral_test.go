@@ -232,3 +232,12 @@ func TestAWrongCodeOrADamagedFileIsRefused(t *testing.T) {
 	made = must(Seal(contents, impostor))
 	from.expect("another site's server is certified", must(Open(made.File, made.Code)).Cover.Certified, false)
 }
+
+func TestAServerOfALaterKitSignsForTheSameSite(t *testing.T) {
+	from, _ := twoHospitals(t)
+	before, first, newKit := from.refer("P").Cover, from.server, must(trust.NewSecret(rand.Reader))
+	from.server = must(trust.NewServer(newKit, "Ridgeback", 0, rand.Reader)).OfLaterKit(first.Site, first.Vouch(newKit.Key()))
+	after := from.refer("P").Cover
+	from.expect("certified", after.Certified, true)
+	from.expect("the site's key", after.Fingerprint, before.Fingerprint)
+}

@@ -3,8 +3,9 @@ import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm, registerUnknown } from "../forms/identity.js";
+import { growingList } from "../growing.js";
 import { listStanding } from "../lacks.js";
-import { open, refresh } from "../navigation.js";
+import { open } from "../navigation.js";
 import { bedOf, button, empty, section, substances, triageTag } from "../parts.js";
 import { dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
@@ -16,9 +17,7 @@ import { toSortCards } from "./stays.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Row } from "../types.js" */
 
-/** A screenful. Laying rows out is most of the time that the board takes to open, so the rest follow as it is scrolled. */
 const firstRows = 8;
-const rowsAtATime = 16;
 /** More would push the most urgent patients off the screen. */
 const sortedAtATime = 2;
 
@@ -54,19 +53,10 @@ function row(patient, ward) {
  * @returns {Screen}
  */
 export function boardScreen(ward) {
-  let shown = firstRows;
-  const showMore = () => {
-    shown += rowsAtATime;
-    return refresh(true);
-  };
-  const endInView = new IntersectionObserver(([end]) => {
-    if (!end?.isIntersecting) return;
-    endInView.disconnect();
-    void showMore();
-  });
+  const list = growingList(firstRows);
   const draw = async () => {
     const { notice, nothing } = await listStanding();
-    const { rows, to_sort, patients } = await call("boardTop", shown);
+    const { rows, to_sort, patients } = await call("boardTop", list.rows);
     const toSort = [
       ...to_sort.flatMap(toSortCards),
       ...to_sort.flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key))),
@@ -86,14 +76,8 @@ export function boardScreen(ward) {
       notice,
       ...rows.map((patient) => row(patient, ward)),
       patients === 0 && nothing(t("board.nobody")),
-      patients > shown && button(t("board.show_more", { n: patients - shown }), showMore, "wide more"),
+      list.end(patients - list.rows),
     ];
   };
-  /** @param {Element} screen */
-  const drawn = (screen) => {
-    endInView.disconnect();
-    const end = screen.querySelector(".more");
-    if (end) endInView.observe(end);
-  };
-  return { title: wardName(ward) || t("board.all_wards"), live: true, draw, drawn };
+  return { title: wardName(ward) || t("board.all_wards"), live: true, draw, drawn: list.drawn };
 }

@@ -2,9 +2,10 @@
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
+import { growingList } from "../growing.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { bedOf, button, section, triageTag } from "../parts.js";
+import { bedOf, section, triageTag } from "../parts.js";
 import { siteNow } from "../time.js";
 import { dotted, nameOf } from "../words.js";
 import { chartScreen } from "./chart.js";
@@ -12,7 +13,7 @@ import { taskLines } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { DueRow } from "../types.js" */
 
-const rowsAtATime = 30;
+const firstRows = 6;
 const kinds = ["tourniquet", "packs", "theatre", "dose", "observations", "other"];
 
 /**
@@ -43,20 +44,18 @@ function groupOf({ kind, due }) {
  * @returns {Screen}
  */
 export function dueScreen(ward) {
-  let query = { kind: "", rows: rowsAtATime };
-  /** @param {typeof query} next */
-  const ask = (next) => () => {
-    query = next;
-    return refresh(true);
-  };
+  const list = growingList(firstRows);
+  let shownKind = "";
   const draw = async () => {
     const { notice, nothing } = await listStanding();
-    const { rows, more, counts } = await call("due", query);
+    const { rows, more, counts } = await call("due", { kind: shownKind, rows: list.rows });
     /** @param {string} kind A second press shows every kind again. */
     const filter = (kind) => {
-      const chosen = kind === query.kind;
-      const onclick = ask({ kind: chosen ? "" : kind, rows: rowsAtATime });
-      const n = counts[kind] ?? 0;
+      const [chosen, n] = [kind === shownKind, counts[kind] ?? 0];
+      const onclick = () => {
+        shownKind = chosen ? "" : kind;
+        return refresh(true);
+      };
       return (
         (n > 0 || chosen) && h("button", { "aria-pressed": String(chosen), onclick }, t(`task.all_${kind}`, { n }))
       );
@@ -68,8 +67,8 @@ export function dueScreen(ward) {
       h("div", { class: "filters" }, kinds.map(filter)),
       ...["tourniquets", "now", "soon"].map((group) => section(t(`task.heading_${group}`), rowsOf(group))),
       rows.length === 0 && nothing(t("task.nothing")),
-      more > 0 && button(t("board.show_more", { n: more }), ask({ ...query, rows: query.rows + rowsAtATime }), "wide"),
+      list.end(more),
     ];
   };
-  return { title: t("task.list_title"), live: true, draw };
+  return { title: t("task.list_title"), live: true, draw, drawn: list.drawn };
 }
