@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -16,14 +17,36 @@ import (
 )
 
 const (
-	// mostContents is how many bytes of tables of contents stay in memory at a site with so many authors in a page.
-	// It is enough for about three weeks of pages.
+	// mostContents is how many bytes of tables of contents stay in memory. At a site of 200 phones that is three weeks of pages.
 	mostContents = 24 << 20
-	usualAuthors = 200
 	// A larger site has more pages a day, and more patients in each. If one stay's tables did not fit, each read of
-	// a chart would read them all again. So the room grows with the authors, up to so many times.
-	mostTimesUsual = 10
+	// a chart would read them all again. So the room grows to hold those of a usual stay, up to so many times.
+	mostTimesUsual   = 10
+	usualStaySeconds = 4 * 24 * 3600
 )
+
+// fitContents gives the tables of contents the room that they need, once a second.
+func (l *Ledger) fitContents() {
+	if l.now < l.fitContentsAt {
+		return
+	}
+	l.fitContentsAt = l.now + time.Second
+	var newest int64
+	bytes := 0
+	for _, s := range slices.Backward(l.sorted) {
+		if len(s.items) == 0 {
+			continue
+		}
+		newest = max(newest, s.items[0].Time)
+		if s.items[0].Time < newest-usualStaySeconds {
+			break
+		}
+		for _, f := range s.files() {
+			bytes += int(f.contents.Length)
+		}
+	}
+	l.files.contents.growTo(min(bytes, mostTimesUsual*mostContents))
+}
 
 // contents is the table of contents of one file: where each group lies, and whose it is. It is read when it is needed,
 // and is laid out so that reading it costs little more than copying it.
@@ -156,7 +179,6 @@ func (f *files) contentsOf(s *decodedPage, of *file) (*contents, error) {
 		return nil, err
 	}
 	c.file, c.term = of.name, s.page.Term
-	f.contents.growTo(mostContents * min(len(c.Authors)/usualAuthors, mostTimesUsual))
 	f.contents.add(*of, c, int(of.contents.Length))
 	return c, nil
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -37,12 +38,17 @@ func (d *deferral) decode(f *files, w *workspace) (*draft, error) {
 	return d.draft, d.err
 }
 
+// readersSpaces lets the reader of a long chart decode all its pages in the same memory.
+var readersSpaces = sync.Pool{New: func() any { return new(workspace) }}
+
 // complete is the version of a page whose files have all that it holds.
 func (f *files) complete(s *decodedPage) (*decodedPage, error) {
 	if s.deferred == nil {
 		return s, nil
 	}
-	d, err := s.deferred.decode(f, new(workspace))
+	w, _ := readersSpaces.Get().(*workspace)
+	defer readersSpaces.Put(w)
+	d, err := s.deferred.decode(f, w)
 	if err != nil {
 		return nil, err
 	}
@@ -110,10 +116,23 @@ func (l *Ledger) SpareJobs(most int) (jobs []Job) {
 		page := l.postponed[last]
 		l.postponed = l.postponed[:last]
 		l.undecoded[page].postponed = false
+		l.sparedAt = l.now
 		jobs = append(jobs, l.job(page))
 	}
 	return jobs
 }
+
+// SinceSpareJob is how long ago SpareJobs last started one.
+func (l *Ledger) SinceSpareJob() time.Duration { return l.now - l.sparedAt }
+
+// BeginRead counts one more reader, until done is called on any goroutine.
+func (l *Ledger) BeginRead() (done func()) {
+	l.readers.Add(1)
+	return func() { l.readers.Add(-1) }
+}
+
+// Readers is how many have begun, and are not done.
+func (l *Ledger) Readers() int { return int(l.readers.Load()) }
 
 // CanHoldMore reports whether any postponed page is not yet held, and no other is queued. A reader of a held page may
 // take a core to decode it, which the queue needs more.

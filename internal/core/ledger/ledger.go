@@ -24,6 +24,7 @@ package ledger
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/core/order"
@@ -58,9 +59,11 @@ type Ledger struct {
 	unfiled       int // the bytes of stamped entries that are only in memory
 
 	undecoded      map[event.Span]*work
-	queue          []event.Span // pages with work that has not started
-	postponed      []event.Span // pages whose ordinary bodies wait for a spare core, in order
-	toHold         []event.Span // those that have been postponed since HoldPostponed last looked
+	queue          []event.Span  // pages with work that has not started
+	postponed      []event.Span  // pages whose ordinary bodies wait for a spare core, in order
+	toHold         []event.Span  // those that have been postponed since HoldPostponed last looked
+	sparedAt       time.Duration // when a job last started on one of them
+	readers        atomic.Int32
 	running        int
 	bytesInJobs    int64        // the size of those jobs' pages
 	gathered       []event.Span // pages with a gathering
@@ -68,6 +71,7 @@ type Ledger struct {
 	spare          []*workspace // the memory of finished jobs, the least recent first
 	retired        []retiredFile
 	now            time.Duration
+	fitContentsAt  time.Duration
 	version        uint64
 	faults         []Fault
 
@@ -194,6 +198,7 @@ func (l *Ledger) Tick(now time.Duration) {
 		l.files.fileCache.Delete(l.retired[0].name)
 	}
 	l.files.recent.tick(now)
+	l.fitContents()
 	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
 	l.endGatherings()
 	for _, page := range l.files.takeDamaged() {

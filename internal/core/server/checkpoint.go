@@ -16,7 +16,8 @@ func (s *Server) tendCheckpoints() {
 	if s.terms.Open() != 0 {
 		s.seekCheckpoints()
 	}
-	if s.rebuild.planner.Busy() {
+	// A check would itself decode the pages that have been put off, on one more core and in more memory.
+	if s.rebuild.planner.Busy() || s.ledger.Deferring() {
 		return
 	}
 	for _, check := range s.checkpoints.Checks(s.now.Mono) {

@@ -131,33 +131,6 @@ func (s *Server) keepOwn(runs []run.Run) {
 	}
 }
 
-// absorb starts the ledger's jobs. While anything else is to be fetched or made safe, old pages' ordinary bodies get only the
-// cores that no other job is using, less two for the loop and the links.
-func (s *Server) absorb() {
-	if s.ledger.CanHoldMore() && !s.rebuild.planner.Busy() && !s.unplacedComing() && s.ledger.HoldPostponed() {
-		s.absorbed()
-	}
-	jobs := s.ledger.Jobs(s.cfg.Workers)
-	spare := s.cfg.Workers - s.ledger.Running()
-	if s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && (s.Transferring() || s.upkeep.compactor.Running()) {
-		spare = max(1, s.cfg.Workers-2) - s.jobsOut - len(jobs)
-	}
-	for _, job := range append(jobs, s.ledger.SpareJobs(spare)...) {
-		s.later(func() func() {
-			finish := job()
-			return func() { finish(); s.absorbed() }
-		})
-	}
-}
-
-// absorbed follows each of the ledger's jobs.
-func (s *Server) absorbed() {
-	s.air.transfers.Wake()
-	s.writes.replicator.Recount()
-	s.rebuild.filler.Absorbed(s.rebuild.planner.Busy())
-	s.refuteForgery()
-}
-
 func (s *Server) decodeSymbols() {
 	for _, job := range s.rebuild.fetcher.Decode(s.now.Mono) {
 		start(s, job)

@@ -17,7 +17,9 @@ func (s *Server) repair() {
 
 // watchDisk starts the reads that look for damage, and those that try a failed read again.
 func (s *Server) watchDisk() {
-	start(s, s.upkeep.repairer.Scrub(s.now.Mono))
+	if !s.rebuild.planner.Busy() || !s.ledger.Behind() { // a rebuild has only just written what it would read
+		start(s, s.upkeep.repairer.Scrub(s.now.Mono))
+	}
 	start(s, s.upkeep.repairer.Reread(s.now.Mono))
 }
 

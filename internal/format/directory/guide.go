@@ -84,9 +84,12 @@ func (s *Snapshot) Entities() []event.Entity {
 // Within is the entries at some positions, once each and in order.
 func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
 	for _, chart := range s.Charts {
-		entries = append(entries, chart...)
+		for i := range chart {
+			if set.Has(chart[i].Position) {
+				entries = append(entries, chart[i])
+			}
+		}
 	}
-	entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return !set.Has(e.Position) })
 	slices.SortFunc(entries, byPosition)
 	return slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
 }

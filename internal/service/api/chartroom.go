@@ -19,7 +19,8 @@ type chartRoom struct {
 	largest     int64
 	page        int64
 	weights     map[event.Entity]int64
-	total       int64 // of the chains, if they were read whole
+	total       int64  // of the chains, if they were read whole
+	done        func() // tells the server that this reader needs a core no longer; nil until it has been told of it
 }
 
 func (l lanes) newChartRoom() *chartRoom {
@@ -29,7 +30,13 @@ func (l lanes) newChartRoom() *chartRoom {
 // admit finds room for one more entity's chain before it is read.
 func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridged bool) error {
 	var weigh func() int64
-	if err := a.peek(ctx, func(s *server.Server) { weigh = s.ChartWeigher(e) }); err != nil {
+	err := a.peek(ctx, func(s *server.Server) {
+		weigh = s.ChartWeigher(e)
+		if room.done == nil {
+			room.done = s.BeginRead()
+		}
+	})
+	if err != nil {
 		return err
 	}
 	weight := weigh()
@@ -70,4 +77,8 @@ func (room *chartRoom) tooLarge() error {
 func (room *chartRoom) release() {
 	room.large.Release()
 	room.huge.Release()
+	if room.done != nil {
+		room.done()
+		room.done = nil
+	}
 }

@@ -1,0 +1,48 @@
+package server
+
+import "time"
+
+// This file decides how many cores the ledger's decoding gets.
+
+// However many staff are reading, one old page is started this often, or a busy site would say for ever that it is rebuilding.
+const leastDecoding = 400 * time.Millisecond
+
+// absorb starts the ledger's jobs.
+func (s *Server) absorb() {
+	if s.ledger.CanHoldMore() && !s.rebuild.planner.Busy() && !s.unplacedComing() && s.ledger.HoldPostponed() {
+		s.absorbed()
+	}
+	jobs := s.ledger.Jobs(s.cfg.Workers)
+	for _, job := range append(jobs, s.ledger.SpareJobs(s.spareCores(len(jobs)))...) {
+		s.later(func() func() {
+			finish := job()
+			return func() { finish(); s.absorbed() }
+		})
+	}
+}
+
+// spareCores is how many more old pages may have their ordinary bodies decoded, beside some jobs that are about to start.
+// While anything else is to be fetched or made safe, those get only the cores that no other job is using, less two for the
+// loop and the links. Each reader of a chart is left a core too.
+func (s *Server) spareCores(starting int) int {
+	spare := s.cfg.Workers - s.ledger.Running()
+	if s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && (s.Transferring() || s.upkeep.compactor.Running()) {
+		spare = max(1, s.cfg.Workers-2) - s.jobsOut - starting
+	}
+	if spare > 0 && s.ledger.SinceSpareJob() >= leastDecoding {
+		return max(1, spare-s.ledger.Readers())
+	}
+	return spare - s.ledger.Readers()
+}
+
+// absorbed follows each of the ledger's jobs.
+func (s *Server) absorbed() {
+	s.air.transfers.Wake()
+	s.writes.replicator.Recount()
+	s.rebuild.filler.Absorbed(s.rebuild.planner.Busy())
+	s.refuteForgery()
+}
+
+// BeginRead notes that the host is about to fold a chart for someone who is waiting, so that work which can wait leaves
+// it a core. The host must call done once, on any goroutine.
+func (s *Server) BeginRead() (done func()) { return s.ledger.BeginRead() }
