@@ -16,13 +16,16 @@ import (
 // Unicode form, the script of their digits, or a dash between a letter and a digit. So P-104 is p104, but 1-23 is not
 // 12-3, and 0417 is not 417.
 func KeyOf(key string) string {
-	var written []rune
+	written := make([]rune, 0, 32) // which stays off the heap
 	for _, r := range norm.NFKC.String(key) {
-		if !unicode.IsSpace(r) && !unicode.In(r, unicode.Cf, unicode.Cc) {
+		if 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' { // as nearly all are, and a rebuild asks millions of times
+			written = append(written, r)
+		} else if !unicode.IsSpace(r) && !unicode.In(r, unicode.Cf, unicode.Cc) {
 			written = append(written, unicode.ToUpper(words.PlainRune(r)))
 		}
 	}
 	var kept strings.Builder
+	kept.Grow(len(key))
 	for i, r := range written {
 		inside := i > 0 && i < len(written)-1
 		if r != '-' || !inside || unicode.IsDigit(written[i-1]) == unicode.IsDigit(written[i+1]) {

@@ -30,6 +30,10 @@ const (
 // phones, which together would fill a slow channel.
 var unpacedBytes = [LaneCount]int{Prompt: 12 << 10, Express: 12 << 10, Reading: 12 << 10, Bulk: 256, Routine: 256}
 
+// promptJobs is how many receipts and indexes may be in the making. They are small, and jobs start only once in a turn of
+// the server's loop. A busy loop may turn ten times a second, while a large site needs a thousand receipts in that time.
+const promptJobs = 256
+
 // roomForLarge is how many bytes of long messages may be on their way before a large one waits. Every phone may
 // open a chart of photos at once, and the channel takes minutes to carry them.
 const roomForLarge = 32 << 20
@@ -193,6 +197,9 @@ func (d *Lanes) Start(which Lane, rebuilding bool) (jobs []Job) {
 }
 
 func (d *Lanes) jobsAllowed(which Lane) int {
+	if which == Prompt {
+		return promptJobs - d.building[which]
+	}
 	allowed := 2*d.workers - d.building[which]
 	if which >= Bulk {
 		allowed = min(allowed, allowed+d.transfers.Air().Depth()-d.transfers.Downloads(which))

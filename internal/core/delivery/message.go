@@ -9,7 +9,7 @@
 //     that were queued before it.
 //  3. A message that cannot be built ends its connection, since what follows may depend on it. The phone dials again,
 //     and says what it has.
-//  4. Messages are built only a little ahead of the channel, since each may hold a page in memory.
+//  4. Outside the Prompt lane, messages are built only a little ahead of the channel, since each may hold a page in memory.
 //  5. A message that was built in one term is not sent in another.
 //  6. No record goes to a phone that may not read, unless it is encrypted (encrypted.go).
 package delivery

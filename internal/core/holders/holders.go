@@ -31,6 +31,8 @@ const (
 	reviewEvery = 50 * time.Millisecond
 	// A review takes longer the more ranges are listed, so each adds this much to the time between two.
 	reviewPause = 2 * time.Microsecond
+	// It is followed by a look at each author's list, so each phone adds this much.
+	authorPause = 50 * time.Microsecond
 	// A rebuild waits at most this long for one holder, over all of its connections.
 	holderPatience = 30 * time.Second
 )
@@ -198,7 +200,7 @@ func (b *Books) Review(filling bool, outboxComing func(author event.PhoneID) boo
 	}
 	b.index()
 	b.stale, b.asking.idle = false, false
-	b.reviewAt = b.now() + reviewEvery + time.Duration(b.copies)*reviewPause
+	b.reviewAt = b.now() + reviewEvery + time.Duration(b.copies)*reviewPause + time.Duration(b.history.Roster.Size())*authorPause
 	if !filling {
 		b.filling = nil
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/delivery"
@@ -20,6 +21,12 @@ var historyWeights = map[planner.Stage]float64{
 // carrier is the server as its transfers see it.
 type carrier struct{ s *Server }
 
+// An outboxSearch is a look for waiting writes of one kind, among the phones on one medium.
+type outboxSearch struct {
+	medium *transfer.Medium
+	kind   transfer.Kind
+}
+
 func sessionOf(p *transfer.Peer) *session { return p.Owner.(*session) }
 
 func (t carrier) Send(p *transfer.Peer, m wire.Message, durable bool) {
@@ -34,7 +41,16 @@ func (t carrier) Start(m *transfer.Medium, kind transfer.Kind) time.Duration {
 	if kind == transfer.Tail || kind == transfer.History {
 		return t.s.askHistory(m, kind)
 	}
-	return t.s.askOutbox(m, kind)
+	// A search visits every phone with an outbox, and what one has not found, no other in the same Fill can.
+	search := outboxSearch{m, kind}
+	if slices.Contains(t.s.air.fruitless, search) {
+		return 0
+	}
+	airtime := t.s.askOutbox(m, kind)
+	if airtime == 0 {
+		t.s.air.fruitless = append(t.s.air.fruitless, search)
+	}
+	return airtime
 }
 
 func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
@@ -79,6 +95,7 @@ func (s *Server) pump() {
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
 	hold := s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && s.air.transfers.Downloads(transfer.Bulk) > 0
 	hold = hold || s.writes.replicator.Crowded()
+	s.air.fruitless = s.air.fruitless[:0]
 	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: s.historyWeight(), HoldRoutine: hold})
 }
 

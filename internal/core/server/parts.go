@@ -84,7 +84,8 @@ type airParts struct {
 	lanes     *delivery.Lanes
 	sealer    *delivery.Sealer
 	hush      hush.Hush
-	troubles  wire.Troubles // what pings warn of, as the host last said
+	troubles  wire.Troubles  // what pings warn of, as the host last said
+	fruitless []outboxSearch // those that have found nothing since the media were last filled
 }
 
 // writeParts take a write from its phone's outbox until it is safe, in this order.

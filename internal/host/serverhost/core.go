@@ -17,7 +17,7 @@ import (
 const (
 	tickEvery = 10 * time.Millisecond
 	// jobsAhead is how many jobs the workers can see, so that they need not wait for the next drain.
-	jobsAhead = 64
+	jobsAhead = 512
 	// inputsAhead lets a link go on reading while the server is busy. Phones' speeds are judged by when messages come.
 	inputsAhead = 512
 )

@@ -1,9 +1,6 @@
 package event
 
-import (
-	"slices"
-	"sort"
-)
+import "slices"
 
 // MaxSeq is the highest sequence number in a term.
 const MaxSeq = 1<<31 - 1
@@ -62,7 +59,16 @@ func (a Spans) Len() int {
 
 // from skips the spans that end before p.
 func (a Spans) from(p Position) Spans {
-	return a[sort.Search(len(a), func(i int) bool { return !a[i].Last().Before(p) }):]
+	low, high := 0, len(a) // a search with a callback is slower, and a server does little else so often
+	for low < high {
+		middle := int(uint(low+high) / 2)
+		if s := &a[middle]; s.Term < p.Term || s.Term == p.Term && s.To < p.Seq {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return a[low:]
 }
 
 // Has reports whether p is in the set.
@@ -81,10 +87,11 @@ func (a Spans) Overlaps(s Span) bool {
 }
 
 // Within is the part of the set that lies in s.
-func (a Spans) Within(s Span) Spans { return a.appendWithin(nil, s) }
+func (a Spans) Within(s Span) Spans { return a.from(s.First()).appendFrom(nil, s) }
 
-func (a Spans) appendWithin(out Spans, s Span) Spans {
-	for _, t := range a.from(s.First()) {
+// appendFrom appends the part of the set that lies in s. None of the set's spans may end before s starts.
+func (a Spans) appendFrom(out Spans, s Span) Spans {
+	for _, t := range a {
 		if s.Last().Before(t.First()) {
 			break
 		}
@@ -103,8 +110,16 @@ func (a Spans) Intersect(b Spans) Spans {
 		a, b = b, a
 	}
 	var out Spans
-	for _, s := range b {
-		out = a.appendWithin(out, s)
+	for len(b) > 0 {
+		if a = a.from(b[0].First()); len(a) == 0 {
+			break
+		}
+		if b[0].Last().Before(a[0].First()) {
+			b = b.from(a[0].First())
+			continue
+		}
+		out = a.appendFrom(out, b[0])
+		b = b[1:]
 	}
 	return out
 }
