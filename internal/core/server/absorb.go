@@ -7,8 +7,14 @@ import "time"
 // However many staff are reading, one old page is started this often, or a busy site would say for ever that it is rebuilding.
 const leastDecoding = 400 * time.Millisecond
 
+// Staff open their charts as a rebuild ends, just when the work that it has put off would start. They go first for this long.
+const firstReadersFor = 10 * time.Second
+
 // absorb starts the ledger's jobs.
 func (s *Server) absorb() {
+	if s.wasWorking {
+		s.workedAt = s.now.Mono
+	}
 	if s.ledger.CanHoldMore() && !s.rebuild.planner.Busy() && !s.unplacedComing() && s.ledger.HoldPostponed() {
 		s.absorbed()
 	}
@@ -41,6 +47,11 @@ func (s *Server) absorbed() {
 	s.writes.replicator.Recount()
 	s.rebuild.filler.Absorbed(s.rebuild.planner.Busy())
 	s.refuteForgery()
+}
+
+// servingFirstReaders reports whether a chart is being read, and a rebuild has only just ended.
+func (s *Server) servingFirstReaders() bool {
+	return s.ledger.Readers() > 0 && s.now.Mono-s.workedAt < firstReadersFor
 }
 
 // BeginRead notes that the host is about to fold a chart for someone who is waiting, so that work which can wait leaves

@@ -8,7 +8,7 @@ func (s *Server) compactPages() {
 		return
 	}
 	load := compaction.Load{
-		Rebuilding:    s.working() || s.stillFilling(),
+		Rebuilding:    s.working() || s.stillFilling() || s.servingFirstReaders(),
 		BacklogComing: s.writes.outboxes.BacklogComing() && !s.coreToSpare(),
 		BacklogUnsafe: len(s.writes.replicator.Backlog()) > 0,
 		Wanted:        s.writes.replicator.WantsPage,

@@ -33,7 +33,9 @@ func (s *Server) working() bool {
 }
 
 // routineMustWait reports whether syncs and a new directory would take the cores from a rebuild, or from its first readers.
-func (s *Server) routineMustWait() bool { return s.working() || s.ledger.Deferring() }
+func (s *Server) routineMustWait() bool {
+	return s.working() || s.ledger.Deferring() || s.servingFirstReaders()
+}
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.

@@ -61,7 +61,8 @@ type memory struct {
 	reads     readParts
 	accessLog *auditing.Log
 
-	wasWorking bool // what working said at the last Drain; to ask again for each ping would visit every waiting outbox
+	wasWorking bool          // what working said at the last Drain; to ask again for each ping would visit every waiting outbox
+	workedAt   time.Duration // when that was last so
 	mustReload bool
 }
 

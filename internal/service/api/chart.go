@@ -99,6 +99,9 @@ func (a *api) foldSoonest(ctx context.Context, c *chart) error {
 	if err := a.foldChart(ctx, c); err != nil || !c.undecoded || c.Early != nil || !c.Standing.Unsettled() {
 		return err
 	}
+	if c.inUse() && c.names.Standing().Missing > 0 {
+		return nil // it probably waits for a page that is on its way, and the next try will be early
+	}
 	c.complete = true
 	defer func() { c.complete = false }()
 	return a.foldChart(ctx, c)
