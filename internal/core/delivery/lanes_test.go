@@ -55,3 +55,15 @@ func TestAQuickMessageWaitsForAPromptOneThatIsBeingBuilt(t *testing.T) {
 		t.Errorf("sent %x, with the failures %v", host.sent, host.failed)
 	}
 }
+
+// Jobs start once in a turn of the server's loop, however long that takes, so a few in each would fall ever further behind.
+func TestAllTheReceiptsOfABusyTurnStartTogether(t *testing.T) {
+	const owed = 200
+	lanes := NewLanes(&recorder{}, &sitetime.Clock{}, transfer.New(nil), historytest.New(t).History, 2)
+	for range owed {
+		lanes.Add(&clients.Session{Client: &clients.Client{}}, Prompt, Message{Build: Ready(&wire.Runs{}).Build})
+	}
+	if started := len(lanes.Start(Prompt, true)); started != owed {
+		t.Errorf("%d of %d receipts were started", started, owed)
+	}
+}
