@@ -33,22 +33,55 @@ type deferral struct {
 }
 
 // decode gives the page with all its bodies. Only the first caller does the work, and the others wait for it.
+// A reader has no workspace of its own.
 func (d *deferral) decode(f *files, w *workspace) (*draft, error) {
-	d.once.Do(func() { d.draft, d.err = f.supplement(w, d.before, d.item, d.items) })
+	d.once.Do(func() {
+		if w == nil {
+			w = f.readers.borrow()
+			defer f.readers.mutex.Unlock()
+		}
+		d.draft, d.err = f.supplement(w, d.before, d.item, d.items)
+	})
 	return d.draft, d.err
 }
 
-// readersSpaces lets the reader of a long chart decode all its pages in the same memory.
-var readersSpaces = sync.Pool{New: func() any { return new(workspace) }}
+// A readersSpace is the one workspace in which readers decode. Each takes some 20 MB, and any number of staff may be reading.
+type readersSpace struct {
+	mutex sync.Mutex
+	space *workspace
+}
+
+// borrow waits for the workspace. The caller must unlock the mutex when it has finished.
+func (r *readersSpace) borrow() *workspace {
+	r.mutex.Lock()
+	if r.space == nil {
+		r.space = new(workspace)
+	}
+	r.space.usedAt = 0
+	return r.space
+}
+
+// tick frees the workspace once nobody has used it for a moment.
+func (r *readersSpace) tick(now time.Duration) {
+	if !r.mutex.TryLock() {
+		return
+	}
+	defer r.mutex.Unlock()
+	switch {
+	case r.space == nil:
+	case r.space.usedAt == 0:
+		r.space.usedAt = now
+	case now-r.space.usedAt > keepSpareFor:
+		r.space = nil
+	}
+}
 
 // complete is the version of a page whose files have all that it holds.
 func (f *files) complete(s *decodedPage) (*decodedPage, error) {
 	if s.deferred == nil {
 		return s, nil
 	}
-	w, _ := readersSpaces.Get().(*workspace)
-	defer readersSpaces.Put(w)
-	d, err := s.deferred.decode(f, w)
+	d, err := s.deferred.decode(f, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ type files struct {
 	authors   *cache[map[event.ID]author]
 	hashed    hashed
 	recent    recentReads
+	readers   readersSpace
 
 	mutex   sync.Mutex
 	damaged []event.Span

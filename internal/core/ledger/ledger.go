@@ -198,6 +198,7 @@ func (l *Ledger) Tick(now time.Duration) {
 		l.files.fileCache.Delete(l.retired[0].name)
 	}
 	l.files.recent.tick(now)
+	l.files.readers.tick(now)
 	l.fitContents()
 	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
 	l.endGatherings()

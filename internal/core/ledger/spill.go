@@ -15,6 +15,9 @@ func (l *Ledger) Spill(keep int) {
 	filling, _ := l.Filling()
 	room := mostUnfiled
 	for _, s := range slices.Backward(l.sorted) {
+		if mostUnfiled-room >= l.unfiled { // the older pages are all filed
+			return
+		}
 		keep -= len(s.entries)
 		room -= s.stampedBytes
 		if (keep < 0 || room < 0) && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {

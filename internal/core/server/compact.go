@@ -7,6 +7,9 @@ func (s *Server) compactPages() {
 	if !s.upkeep.compactor.Waiting() {
 		return
 	}
+	if s.wasWorking {
+		s.spillSafePages()
+	}
 	load := compaction.Load{
 		Rebuilding:    s.working() || s.stillFilling() || s.servingFirstReaders(),
 		BacklogComing: s.writes.outboxes.BacklogComing() && !s.coreToSpare(),
@@ -17,6 +20,16 @@ func (s *Server) compactPages() {
 	for _, job := range s.upkeep.compactor.Start(s.now.Mono, load, s.air.sealer.Signer()) {
 		start(s, job)
 	}
+}
+
+// spillSafePages frees the memory of the pages that holders have made safe. Nothing needs them until they are made,
+// which is after the rebuild.
+func (s *Server) spillSafePages() {
+	oldest := s.ledger.Next()
+	if unsafe := s.writes.replicator.Unsafe().OfTerm(oldest.Term); len(unsafe) > 0 {
+		oldest = unsafe[0].First()
+	}
+	s.ledger.Spill(int(s.ledger.Next().Seq - oldest.Page().From))
 }
 
 // coreToSpare reports whether outboxes are all that is coming, as after a restart, and they are of an ordinary size.
