@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,6 +15,8 @@ const (
 	maxRecentReads = 6
 	maxRecentBytes = 64 << 20
 	keepReadFor    = 2 * time.Second
+	// Runs that have up to one part in so many of a page are quicker to read than its file.
+	smallPart = 3
 )
 
 type recentRead struct {
@@ -38,6 +41,9 @@ func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), qu
 	if s := l.decodedPages[span.Page()]; s != nil && s.base != nil {
 		f := l.files
 		return func() ([]event.Entry, error) {
+			if entries, ok := f.readSmallRuns(s, span); ok {
+				return entries, nil
+			}
 			entries, err := f.recent.reader(f, s)()
 			return Between(entries, span), err
 		}, false
@@ -45,6 +51,33 @@ func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), qu
 		entries = Between(s.entries, span)
 	}
 	return func() ([]event.Entry, error) { return entries, nil }, true
+}
+
+// readSmallRuns reads a short span from the runs that it was first stored in, if those are still there. They are in order of
+// position, as a page's file is not, and a large backlog's receipts are spread over far more pages than stay decoded.
+func (f *files) readSmallRuns(s *decodedPage, span event.Span) ([]event.Entry, bool) {
+	var items []runstore.Item
+	length := 0
+	for _, it := range s.items {
+		if it.Span.From <= span.To && span.From <= it.Span.To {
+			items = append(items, it)
+			length += it.Span.Len()
+		}
+	}
+	if length > s.known.Len()/smallPart || f.recent.has(s) {
+		return nil, false
+	}
+	m := newMerger(s.page)
+	if faults := m.addItems(f.runStore, items); len(faults) > 0 || !m.has(span, true) {
+		return nil, false
+	}
+	return copies(m.slots[span.From-s.page.From:][:span.Len()]), true
+}
+
+func (c *recentReads) has(s *decodedPage) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.reads, func(r recentRead) bool { return r.decodedPage == s })
 }
 
 // reader returns a function that reads a page once for all its callers.

@@ -35,7 +35,7 @@ func (r *Repairer) Scrub(now time.Duration) func() Scrubbed {
 		it = gone
 	}
 	r.compactor.Consider(it.Span.Page()) // a failed read may have kept it from being compacted
-	readDecodedPage, _ := r.history.Ledger.Reader(it.Span)
+	readDecodedPage, _ := r.history.Ledger.Reader(it.Span.Page())
 	return func() Scrubbed {
 		_, _ = readDecodedPage() // the ledger rewrites a decoded page that it finds damaged
 		_, err := runs.Read(it)

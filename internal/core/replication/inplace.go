@@ -43,6 +43,7 @@ const (
 // inPlace is the Replicator's record of conversions.
 type inPlace struct {
 	conversions []*conversion // in order of position
+	unoutlined  []*conversion // those whose outlines no job has been given
 	converting  event.Spans   // their entries
 	withheld    event.Spans   // every position from the first whose index is being withheld
 	hurryUntil  time.Duration
@@ -57,7 +58,7 @@ type conversion struct {
 	span    event.Span
 	bytes   int64 // of bodies, which is more than the run will take
 	since   time.Duration
-	outline func() (run.Outline, error) // safe on any goroutine; nil until it is first sent
+	outline func() (run.Outline, error) // safe on any goroutine; only the first call does any work
 
 	author         *clients.Session // set if it sent the entries itself, and so will be asked to keep them too
 	untried, tried []*clients.Session
@@ -103,12 +104,30 @@ func (r *Replicator) Convert(span event.Span, holders []*clients.Session, author
 			if n == 0 {
 				continue
 			}
-			r.conversions = append(r.conversions, &conversion{
+			v := &conversion{
 				span:  event.Span{Term: piece.Term, From: part[0].Position.Seq, To: part[n-1].Position.Seq},
 				bytes: bytes, since: r.now(), author: author, untried: slices.Clone(holders),
-			})
+			}
+			v.outline = sync.OnceValues(r.outline(v.span, run.Whole))
+			r.conversions = append(r.conversions, v)
+			r.unoutlined = append(r.unoutlined, v)
 			r.reviewAt = 0
-			r.converting = r.converting.Union(event.Spans{r.conversions[len(r.conversions)-1].span})
+			r.converting = r.converting.Union(event.Spans{v.span})
+		}
+	}
+}
+
+// OutlineJob returns work, safe on any goroutine, that makes the outlines of the newest conversions. It is nil if there are none.
+// Their entries are in memory now. By the time a holder is free they may be on disk, where each would cost the reading of a page.
+func (r *Replicator) OutlineJob() func() {
+	fresh := r.unoutlined
+	if len(fresh) == 0 {
+		return nil
+	}
+	r.unoutlined = nil
+	return func() {
+		for _, v := range fresh {
+			_, _ = v.outline() // the message that needs it gets the same result
 		}
 	}
 }
@@ -265,9 +284,6 @@ func (r *Replicator) sendOutlines(c *clients.Session, batch []*conversion) {
 	var set event.Spans
 	var sources []func() (run.Outline, error)
 	for _, v := range batch {
-		if v.outline == nil {
-			v.outline = sync.OnceValues(r.outline(v.span, run.Whole))
-		}
 		set = set.Extend(v.span)
 		sources = append(sources, v.outline)
 		c.Client.Space.Free -= v.bytes

@@ -141,6 +141,12 @@ func (s *Server) convert(stamped stretch.Lots, author *session) {
 	for _, piece := range s.writes.holders.Pieces(stamped) {
 		s.writes.replicator.Convert(piece.At, piece.Holders, author)
 	}
+	if outline := s.writes.replicator.OutlineJob(); outline != nil {
+		s.later(func() func() {
+			outline()
+			return func() {}
+		})
+	}
 }
 
 func (s *Server) pressure() replication.Pressure {
