@@ -43,26 +43,29 @@ func (b *Books) index() {
 		return
 	}
 	byPhone := map[event.PhoneID][]carried{}
-	distinct := map[stretch.Range]bool{}
 	b.copies = 0
 	for _, h := range b.holders {
 		b.copies += len(h.list.IDs)
 		for _, r := range h.list.IDs {
 			byPhone[r.Phone] = append(byPhone[r.Phone], carried{h, r})
-			distinct[r] = true
 		}
 	}
 	var authors []*author
+	var all stretch.Ranges
+	var ranges []stretch.Range // of one author
 	for _, phone := range slices.Sorted(maps.Keys(byPhone)) {
 		copies := byPhone[phone]
 		writes := 0
+		ranges = ranges[:0]
 		for _, c := range copies {
 			writes += c.ids.Len()
+			ranges = append(ranges, c.ids)
 		}
+		all = append(all, stretch.RangesOf(ranges...)...) // ids are in order of their phones first
 		scattered := len(copies) > fewRanges && writes < shortRange*len(copies)
 		authors = append(authors, &author{phone: phone, copies: copies, scattered: scattered, expected: b.author(phone).expected})
 	}
-	b.authors, b.carried, b.indexed = authors, stretch.RangesOf(slices.Collect(maps.Keys(distinct))...), true
+	b.authors, b.carried, b.indexed = authors, all, true
 }
 
 // author is never nil. It has no copies if nobody carries the phone's writes.

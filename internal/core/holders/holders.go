@@ -31,6 +31,9 @@ const (
 	reviewEvery = 50 * time.Millisecond
 	// A review takes longer the more ranges are listed, so each adds this much to the time between two.
 	reviewPause = 2 * time.Microsecond
+	// Beyond so many ranges the lists no longer fit in a processor's cache, and each adds this much more.
+	manyCopies   = 8192
+	crowdedPause = 10 * time.Microsecond
 	// It is followed by a look at each author's list, so each phone adds this much.
 	authorPause = 50 * time.Microsecond
 	// A rebuild waits at most this long for one holder, over all of its connections.
@@ -201,6 +204,7 @@ func (b *Books) Review(filling bool, outboxComing func(author event.PhoneID) boo
 	b.index()
 	b.stale, b.asking.idle = false, false
 	b.reviewAt = b.now() + reviewEvery + time.Duration(b.copies)*reviewPause + time.Duration(b.history.Roster.Size())*authorPause
+	b.reviewAt += time.Duration(max(0, b.copies-manyCopies)) * crowdedPause
 	if !filling {
 		b.filling = nil
 	}

@@ -45,7 +45,7 @@ func (l *Ledger) fitContents() {
 			bytes += int(f.contents.Length)
 		}
 	}
-	l.files.contents.growTo(min(bytes, mostTimesUsual*mostContents))
+	l.files.contents.growTo(min(bytes+bytes/4, mostTimesUsual*mostContents)) // a cache that is a little too small keeps nothing of use
 }
 
 // contents is the table of contents of one file: where each group lies, and whose it is. It is read when it is needed,

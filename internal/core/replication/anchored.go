@@ -15,7 +15,7 @@ const mostAnchoredSpans = 256
 
 // anchor notes that some entries no longer depend on other phones' indexes.
 func (r *Replicator) anchor(set event.Spans) {
-	if len(set) > 0 {
+	if len(r.adrift.Intersect(set)) > 0 {
 		r.adrift = r.adrift.Minus(set)
 	}
 }

@@ -32,7 +32,7 @@ func (r *Replicator) Defer(writes event.Spans) { r.backlog = r.backlog.Union(wri
 
 // WantsPage reports whether keepers are waiting for a page to be made, because most of it has yet to be copied.
 func (r *Replicator) WantsPage(page event.Span) bool {
-	return mostOf(page, r.forKeepers(r.unsafe))
+	return mostOf(page, r.forKeepers(r.unsafe.Within(page)))
 }
 
 func mostOf(page event.Span, set event.Spans) bool { return 2*set.Within(page).Len() > page.Len() }

@@ -36,6 +36,9 @@ const (
 	LeastWithheld = 1024
 	// No index is withheld for this long after many live writes were last waiting.
 	hurryFor = time.Second
+	// Each conversion takes a seal, three messages, and a share of every review. Once so many are waiting, holders are far
+	// behind, and the rest of that backlog's short pieces are copied as whole pages.
+	mostConversions = 2048
 	// A run that a holder makes ends at this many bytes of bodies, and a message has up to four times that.
 	convertedBytes = 1 << 20
 )
@@ -46,6 +49,7 @@ type inPlace struct {
 	unoutlined  []*conversion // those whose outlines no job has been given
 	converting  event.Spans   // their entries
 	withheld    event.Spans   // every position from the first whose index is being withheld
+	swamped     bool          // there have been too many since the backlog was last empty
 	hurryUntil  time.Duration
 	reviewAt    time.Duration
 	outlines    clients.Notes[*clients.Session, outlines]
@@ -88,7 +92,8 @@ func (r *Replicator) unanswered(c *clients.Session) outlines {
 // Convert has some holders keep entries that have just been stamped, and that they all carry.
 // The author is nil unless it sent them.
 func (r *Replicator) Convert(span event.Span, holders []*clients.Session, author *clients.Session) {
-	if r.clients.NoCustody {
+	r.swamped = len(r.conversions) >= mostConversions || r.swamped && len(r.backlog) > 0 && r.backlog[0].First().Before(span.First())
+	if r.clients.NoCustody || r.swamped && span.Len() < LeastWithheld {
 		return
 	}
 	for piece := range (event.Spans{span}).ByPage() {
@@ -177,7 +182,8 @@ func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
 	}
 	hurried := r.now() < r.hurryUntil
 	r.converting, r.withheld = nil, nil
-	var idle clients.Queue
+	var idle []*clients.Session
+	isIdle := map[*clients.Session]bool{}
 	r.conversions = slices.DeleteFunc(r.conversions, func(v *conversion) bool {
 		hopeless := p.PhonesFull || r.behindStoppedNaming(v)
 		v.untried = slices.DeleteFunc(v.untried, func(c *clients.Session) bool { return hopeless || !r.mayConvert(c, v) })
@@ -191,8 +197,9 @@ func (r *Replicator) SpreadOutlines(pressure func() Pressure) {
 			r.naming.namedAt = r.now() // so that no receipt gives up on the keepers, and carries that index itself
 		}
 		for _, c := range v.untried {
-			if v.short > 0 && !c.Stalled && len(r.unanswered(c).of) == 0 {
-				idle.Add(c)
+			if v.short > 0 && !c.Stalled && !isIdle[c] && len(r.unanswered(c).of) == 0 {
+				isIdle[c] = true
+				idle = append(idle, c)
 			}
 		}
 		return false
