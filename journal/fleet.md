@@ -273,3 +273,21 @@ Only `real-cap` ran on protocol 2, with shares; the others are of 0.3.0 or earli
 - **Cost** grows in step with the sites. A small site's rebuild took 0.8 to 1.0 s of CPU at the median, on 10, 100 and 1,000 machines. The largest fleet's timetable is 164 machine-hours.
 - **The next limit** is the server's one deciding thread, which took the backlog less than half as fast from 16,000 phones as from 5,000, on different machines. At those sizes the link also cannot keep every phone's
   copy fresh. The server needs an open file for each phone.
+
+## Copies between phones
+
+A fleet's phones could reach only their server, so no fleet could test that a copied write outlives its phone.
+
+Their links to each other are now real sockets between the phones' machines. The alternative was the emulated radio, but that runs on the
+server's machine: a fleet that destroys that machine would lose the air too. The cost is that copies take no airtime, so the drill remains the place to measure it.
+
+A destroyed phone now owes its unbroken run of copied or safe writes, while its site has lost at most two phones. A site of over 250 phones is still compared by machine, and owes every local write.
+
+| Plan, on one machine with 2 cores | Phones | Destroyed | Copied | Rescued | Lost |
+| --- | --- | --- | --- | --- | --- |
+| `copies` | 48 | 4 | 615 | 41 | 0 |
+| `loopback` with 3 sites, twice | 150 | 2 | 1,166 and 1,165 | 15 | 0 |
+
+In the second, no phone had settled by the lead-in. That is so with 0.6.0 too, on those cores.
+
+The fleet became a program of its own at the same time, because no site needs it.
