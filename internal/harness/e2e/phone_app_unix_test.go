@@ -104,7 +104,9 @@ func TestAPocketedPhoneThatIsRetiredErasesItself(t *testing.T) {
 	run(t, "retire", "--data", first.dir, "red")
 	onTimers(t, "it has erased itself", func() bool { return strings.Contains(red.log.String(), "has erased its records") })
 	red.kill()
-	refused(t, "holds no enrolled phone", "phone", "run", "--data", site.path("red"))
+	if status := site.startPocket("red", shellKey).call("status", "null"); !strings.Contains(status, `"site":""`) {
+		t.Errorf("its store still has an identity: %s", status)
+	}
 	if settings, err := os.ReadFile(site.path("red/app/settings.json")); string(settings) != `{"sites":{},"store":"lifeboat"}` {
 		t.Errorf("its settings are %s (%v)", settings, err)
 	}

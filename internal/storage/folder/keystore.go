@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"cmp"
+	"crypto/cipher"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/storage/durable"
+	"lifeboat/internal/storage/store/cryptstore"
 )
 
 // ErrNoKey means that a key store has no key: none was saved, or it has been destroyed.
@@ -32,26 +34,46 @@ var keyFileNames = []string{"key-a", "key-b"}
 
 // KeyFiles is the KeyStore of a machine that has no other. It keeps the key beside the records, so it lets them be erased,
 // and does not hide them from someone who has the whole folder. Each file is the key, and then its SHA-256.
-type KeyFiles struct{ dir string }
+type KeyFiles struct {
+	dir  string
+	seal cipher.AEAD // nil unless the key is encrypted in its files
+}
+
+// SealedBy gives key files that have the key encrypted under a platform's own, and so are of no use without that.
+// The cipher must choose its own nonces. Load fails with cryptstore.ErrWrongKey under any other.
+func (f KeyFiles) SealedBy(seal cipher.AEAD) KeyFiles { return KeyFiles{f.dir, seal} }
 
 // KeyFilesOf gives the key files of the phone whose folder is dir.
-func KeyFilesOf(dir string) KeyFiles { return KeyFiles{filepath.Join(dir, phoneDir)} }
+func KeyFilesOf(dir string) KeyFiles { return KeyFiles{dir: filepath.Join(dir, phoneDir)} }
 
 func (f KeyFiles) read(name string) (key [32]byte, err error) {
 	data, err := os.ReadFile(filepath.Join(f.dir, name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	copy(key[:], data)
-	if !bytes.Equal(data, keyFileOf(key)) {
+	content := data[:max(0, len(data)-sha256.Size)]
+	if !bytes.Equal(data, withChecksum(content)) {
 		return key, ErrNoKey
 	}
-	return key, nil
+	if f.seal != nil {
+		content, err = f.seal.Open(nil, nil, content, nil)
+	}
+	if err != nil || len(content) != len(key) {
+		return key, cryptstore.ErrWrongKey
+	}
+	return [32]byte(content), nil
 }
 
-func keyFileOf(key [32]byte) []byte {
-	sum := sha256.Sum256(key[:])
-	return slices.Concat(key[:], sum[:])
+func (f KeyFiles) encode(key [32]byte) []byte {
+	if f.seal != nil {
+		return withChecksum(f.seal.Seal(nil, nil, key[:], nil))
+	}
+	return withChecksum(key[:])
+}
+
+func withChecksum(content []byte) []byte {
+	sum := sha256.Sum256(content)
+	return slices.Concat(content, sum[:])
 }
 
 // Load implements KeyStore.
@@ -73,7 +95,7 @@ func (f KeyFiles) Save(key [32]byte) (err error) {
 	for _, name := range keyFileNames {
 		if have, errRead := f.read(name); errRead != nil || have != key {
 			path := filepath.Join(f.dir, name)
-			err = errors.Join(err, cmp.Or(durable.WriteFile(path, keyFileOf(key)), durable.HandOver(path)))
+			err = errors.Join(err, cmp.Or(durable.WriteFile(path, f.encode(key)), durable.HandOver(path)))
 		}
 	}
 	return err

@@ -24,7 +24,7 @@ type Shell struct {
 	in  *bufio.Scanner
 	out io.Writer
 	log *slog.Logger
-	key cipher.Block
+	key cipher.AEAD
 
 	mu      sync.Mutex // guards out, and all below
 	device  quiet.Device
@@ -44,7 +44,10 @@ func NewShell(in io.Reader, out io.Writer, log *slog.Logger) (*Shell, error) {
 		return nil, errors.New(`with --shell, the first line of input must be "key", a space and 64 hex digits`)
 	}
 	lan.SetAdapters(nil)
-	s.key, err = aes.NewCipher(key)
+	block, err := aes.NewCipher(key)
+	if err == nil {
+		s.key, err = cipher.NewGCMWithRandomNonce(block)
+	}
 	return s, err
 }
 

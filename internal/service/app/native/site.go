@@ -181,3 +181,11 @@ func (s *site) erase() error {
 	}
 	return errors.Join(os.RemoveAll(s.chartsDir()), folder.ErasePhone(keysOf(s.dir, s.cfg.Shell), s.dir))
 }
+
+// keysOf gives the place for the key of the store in a folder.
+func keysOf(dir string, shell *Shell) folder.KeyFiles {
+	if shell == nil {
+		return folder.KeyFilesOf(dir)
+	}
+	return folder.KeyFilesOf(dir).SealedBy(shell.key)
+}
