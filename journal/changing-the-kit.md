@@ -37,6 +37,11 @@ the upgrade's code, and left a readable server for a day just after a theft. The
 The TLS authority stays. A new one cuts off every browser until someone installs it, and with it the writes. Having a new root sign the old one vouches for the thief too. Sending two intermediates should suit browsers, but programs
 that take the first issuer they find would fail for one root or the other. None of that was tried. It is the largest thing that a stolen first kit keeps.
 
+## Cost
+
+One run, with 500,000 events and six command-line phones, all on three cores: from the first agreement until the disk was encrypted again took 2.1 s. A phone wrote ten times a second
+or as fast as its writes became safe, and the slowest of its 110 took 0.18 s. A blank server of the new kit then had the same fingerprint. A history of months has not been tried.
+
 ## What went wrong
 
 - The lineage is a Go string, so that certificates stay comparable. CBOR wrote it as text and then refused to read it. A record that cannot be read changes nothing, so the command said "done" and no phone followed. The test on real processes found that.

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/control"
@@ -189,6 +190,16 @@ func (r statusReport) printHistory(t table) {
 	}
 }
 
+func printKit(t table, kit *report.KitStatus) {
+	if kit == nil {
+		return
+	}
+	t.row("kit\tnumber %d, code %s", kit.Changes+1, kit.Code)
+	if kit.InForce && len(kit.Lagging) > 0 {
+		t.row("\tThese phones may still trust an older one: %s.", strings.Join(kit.Lagging, ", "))
+	}
+}
+
 func printRollCall(t table, wait *server.RollCallWait) {
 	t.row("WAITING\tThe phones within reach have nothing more. Open the app on %s, which may have newer records.",
 		english.Plural(wait.Phones, "more phone", ""))
@@ -215,6 +226,7 @@ func (r statusReport) printHolders(t table) {
 			t.row("warning\t%s cannot write to its storage, so it saves nothing and its copies do not count; free some room on it", p.Name)
 		}
 	}
+	printKit(t, r.Kit)
 	for _, s := range r.Servers {
 		note := ""
 		switch {

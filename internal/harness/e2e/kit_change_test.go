@@ -149,6 +149,7 @@ func TestALostKitIsChangedTwiceWhileAPhoneIsOff(t *testing.T) {
 	site.changeKit(first, phones[:2]...)
 	middle := site.changeKit(first, phones[1:3]...)
 	first.awaitLagging("night")
+	prints(t, "may still trust an older one: night.", "status", "--data", first.dir)
 	first.refusesKit(lost, "has been replaced")
 	first.refusesKit(middle, "has been replaced")
 	stopAll(phones[:3])

@@ -55,10 +55,11 @@ func TestAGoodTokenIsToldToWaitWhileOnlyPartOfTheRosterHasCome(t *testing.T) {
 
 	// The replacement's time stands still meanwhile, so it never gives up waiting for the rest.
 	stalled, resume := context.WithCancel(t.Context())
+	still, thaw := context.WithCancel(t.Context())
 	running := clock.System()
 	frozen := running()
 	s.cfg.Clock = func() clock.Now {
-		if stalled.Err() == nil {
+		if still.Err() == nil {
 			return frozen
 		}
 		return running()
@@ -84,6 +85,7 @@ func TestAGoodTokenIsToldToWaitWhileOnlyPartOfTheRosterHasCome(t *testing.T) {
 	}
 	s.expect(with("lb1_lab"), http.StatusServiceUnavailable, fields{"error": "try again"})
 	resume()
+	s.eventually(func() string { return mismatch(s.do(with("lb1_lab")), http.StatusOK, nil) })
+	thaw()
 	s.eventually(func() string { return mismatch(s.do(with("lb1_unknown")), http.StatusUnauthorized, nil) })
-	s.expect(with("lb1_lab"), http.StatusOK, nil)
 }
