@@ -31,6 +31,7 @@ type bench struct {
 	*Mesh
 	time    clock.Now
 	secrets []trust.Secret
+	record  func(roster.Change)
 }
 
 func (*bench) Outbox() (_, _ stretch.Ranges)                  { return nil, nil }
@@ -48,7 +49,7 @@ func newBench() *bench {
 	members := roster.Load(disk, server.Site)
 	record := func(c roster.Change) { must(0, members.Append(1<<32|4, server.Secret, c)) }
 	record(roster.Change{Open: &roster.Opening{Cert: server.Cert}})
-	b := &bench{}
+	b := &bench{record: record}
 	for i := range 4 {
 		b.secrets = append(b.secrets, must(trust.NewSecret(random)))
 		record(roster.Change{Enrol: &roster.Enrolment{Key: b.secrets[i].Key(), Name: fmt.Sprint(i), Early: true}})

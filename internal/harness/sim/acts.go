@@ -88,6 +88,7 @@ func (d *device) changeRole(l line) {
 		if err := role.UnmarshalText([]byte(l.options["role"])); err != nil {
 			return err
 		}
+		d.world.holders[d.id] = !role.Reads()
 		return chief.core.ChangeRole(d.name, role)
 	})
 }

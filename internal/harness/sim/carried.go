@@ -156,6 +156,6 @@ func (w *World) couldCopy(author *device) bool {
 	for _, d := range phones {
 		ids = append(ids, d.id)
 	}
-	hasHub := slices.ContainsFunc(phones, func(d *device) bool { return d.chosenBy(w.native) })
+	hasHub := slices.ContainsFunc(phones, func(d *device) bool { return d.chosenBy(w.native) && !w.holders[d.id] })
 	return hasHub && slices.Contains(phones, author) && wardsOf(author.app.engine.Roster()).Suffice(ids)
 }

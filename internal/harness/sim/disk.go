@@ -98,7 +98,8 @@ func (d *disk) Put(key string, value []byte) {
 		if pack.Load(d.Store, key, &r) != nil || lib.forged[r.Seal.ID()] && d.truth.Enrolment != 0 {
 			return
 		}
-		entries, _ = new(run.Key(dealer.HolderKey()).Decrypt(r)).Open() // a server keeps a forged slice until it tries to open it
+		r = run.Key(dealer.HolderKey()).Decrypt(r)
+		entries, _ = r.Open() // a server keeps a forged slice until it tries to open it
 		d.world.record.Stamped(entries)
 		lib.byValue[string(value)] = entries
 		lib.seals = append(lib.seals, r.Seal)

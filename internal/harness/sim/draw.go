@@ -43,7 +43,7 @@ func Draw(seed uint64) string {
 		}
 		a.pause()
 	}
-	return withPockets(withPeers(vary(a.story.String(), seed), seed), seed) + sequel(seed, a.phones)
+	return withHolders(withPockets(withPeers(vary(a.story.String(), seed), seed), seed), seed) + sequel(seed, a.phones)
 }
 
 // deal takes one in so many of some faults, each up to three times.

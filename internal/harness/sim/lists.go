@@ -92,7 +92,7 @@ func (w *World) listsAreCurrent() error {
 	}
 	held := heldBy(chief.committed().Snapshot())
 	for _, d := range w.members(chief) {
-		if f := d.follower; f != nil && len(held.Minus(f.list.Header.Held)) > 0 {
+		if f := d.follower; f != nil && !w.holders[d.id] && len(held.Minus(f.list.Header.Held)) > 0 {
 			return fmt.Errorf("%w: %s gets no list of charts that has %v", check.ErrWaited, d.name, held.Minus(f.list.Header.Held))
 		}
 	}

@@ -59,6 +59,7 @@ type World struct {
 	archived []event.Entry // in those that have closed it
 
 	forgetful map[event.PhoneID]bool // phones that may have lost part of their roster, or that an operator has given up
+	holders   map[event.PhoneID]bool // the phones that may not read, and so are no hubs and get no lists or posts
 	doneActs  []doneAct
 	onWord    bool // the roster rests on an operator's word: an override or a confirmation
 
@@ -77,7 +78,7 @@ type World struct {
 func newWorld(s settings, log io.Writer) *World {
 	w := &World{
 		settings: s, log: log, dice: rand.New(rand.NewPCG(s.seed, 1)), library: newLibrary(), images: map[string]*image{},
-		reached: map[Case]bool{}, copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{},
+		reached: map[Case]bool{}, copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{}, holders: map[event.PhoneID]bool{},
 		stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
 	}
 	var seed [32]byte

@@ -101,7 +101,7 @@ func (w *World) vouchesForItself(d *device) bool {
 // phone. Each phone then writes, and every app that has that chart open must show it in the promised time.
 func (w *World) viewsSettle(l line) {
 	w.copiesSettle(l)
-	phones := slices.DeleteFunc(w.living(), func(d *device) bool { return !w.couldCopy(d) || !w.vouchesForItself(d) })
+	phones := slices.DeleteFunc(w.living(), func(d *device) bool { return w.holders[d.id] || !w.couldCopy(d) || !w.vouchesForItself(d) })
 	hasServer := func() bool { return slices.ContainsFunc(w.machines, (*machine).running) } // a standby may take over at any time
 	if len(phones) < 2 {
 		return
