@@ -10,9 +10,10 @@ and every copy was readable, so hiding screens would have changed nothing.
 | Only shares, which one phone cannot read | It could not make a write safe. One nurse and two drivers would never see "Saved", and sites of under five phones have no shares. |
 | The holder encrypts what it is sent | A changed program need not. The server would enforce nothing. |
 | A new kind of opaque copy | Duty, reports, pruning, releases and the planner would each need a second path. |
-| **The server encrypts each part of a run, and leaves its seal** | Chosen. The run keeps its shape, so none of that code knows. It costs 48 bytes a part. An encrypted part fails its seal, so forgetting to decrypt is refused as damage. |
+| **The server encrypts each part of a run, and leaves its seal** | Chosen. The run keeps its shape, so none of that code knows. It costs 56 bytes a part. An encrypted part fails its seal, so forgetting to decrypt is refused as damage. |
 
-A holder cannot check such a part against its seal, and relies on its store's checksums. The key comes from the rescue key for three phones, and not straight from the kit.
+A holder cannot check such a part against its seal. At first it relied on TLS and its store. The simulator (seed 7218, with holders forced) flipped a bit on the way, and the holder
+acknowledged a copy that no server could read. So each part has a checksum. That catches damage, but not somebody inside the connection who works it out again. The key comes from the rescue key for three phones, and not straight from the kit.
 Otherwise losing the kit would destroy any write whose three copies were all on holders.
 
 The lanes send a holder only the kinds of message on a list. That failed closed within minutes: a new message about anchors was not listed, and the story `holders-alone-rebuild`
@@ -21,7 +22,7 @@ showed holders being hung up on. A list of forbidden kinds would have failed by 
 With no server, a holder still carries writes, and so sees them for a moment. Leaving holders out would have been tighter, but a nurse among drivers would then have had one copy.
 Encrypting for each holder needs a signature that can be checked without the plaintext, which stretches do not have.
 
-With holders in every story, 150 fresh schedules of the simulator broke no promise. Three checks had to learn that a holder is no hub, and gets no list and no posts.
+With holders in every story, 1,000 fresh schedules of the simulator found only that fault in the product, and 300 more after the fix found none. Three checks had to learn that a holder is no hub, and gets no list and no posts.
 
 ## Writes from a phone that may not write
 

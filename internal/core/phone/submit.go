@@ -141,7 +141,7 @@ func (o *outbox) unsend() {
 
 // takeReceipt notes where the run's index puts the phone's own writes.
 func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
-	if !receipt.Overlaps(r.Seal.Span()) {
+	if !receipt.Overlaps(r.Seal.Span()) || r.Encrypted() { // a holder learns its positions when it next sends those writes
 		return nil
 	}
 	r = r.Only(run.Index)

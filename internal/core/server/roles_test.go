@@ -172,3 +172,23 @@ func TestARecordNamesItsCarerAndSaysWhetherTheyGaveTheirPIN(t *testing.T) {
 	s.wake(p)
 	expect(`{"by":"Amal"}`, `{"by":"Amal"}`, event.WithoutPIN)
 }
+
+func TestAWriteWhoseReceiptWasLostAsItsPhoneBecameAHolderBecomesSafe(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c"})
+	author := phones[0]
+	s.putAway(phones[1:]...)
+	s.passes = func(m wire.Message) bool { _, isReceipt := m.(*wire.Runs); return !isReceipt }
+	id := s.allergy(author)
+	s.putAway(author)
+	s.passes = nil
+	check(t, s.server.ChangeRole("a", roster.RoleHolder))
+	s.wake(author)
+	s.wake(phones...)
+	s.run(10 * time.Second)
+	s.putAway(author)
+	s.wake(author)
+	s.run(5 * time.Second)
+	if s.expectReview(0); s.told[id] != event.Safe {
+		t.Errorf("it is %q", s.told[id])
+	}
+}

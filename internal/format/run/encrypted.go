@@ -2,6 +2,7 @@ package run
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 
 	"lifeboat/internal/model/trust"
@@ -10,9 +11,10 @@ import (
 // This file encrypts the runs that are kept by phones which may not read them. Such a run has its usual seal and parts, so
 // the phone stores, reports, prunes and returns it like any other. Its index and its bodies are each replaced by
 //
-//	the list of omitted bodies, if the part has one ‖ encryptedMark ‖ nonce ‖ secret box
+//	the list of omitted bodies, if the part has one ‖ encryptedMark ‖ checksum(8) ‖ nonce ‖ secret box
 //
-// An encrypted part does not match its seal. So code that forgets to decrypt one refuses it as damaged.
+// An encrypted part does not match its seal. So code that forgets to decrypt one refuses it as damaged. The phone
+// goes by the checksum instead, so that it never counts a damaged copy towards a safe write.
 
 // encryptedMark is long enough that no encoded part begins with it by chance.
 const encryptedMark = "\xffcrypt1\xff"
@@ -31,11 +33,31 @@ func (r *Run) splitPart(place int) (omitted, content []byte) {
 	return nil, data
 }
 
+const checksumBytes = 8
+
+func checksum(omitted, box []byte) []byte {
+	h := sha256.New()
+	h.Write(omitted)
+	h.Write(box)
+	return h.Sum(nil)[:checksumBytes]
+}
+
+// boxIn reports false for a part that is not encrypted, and for one that is damaged. Either is then held to its seal.
+func boxIn(omitted, content []byte) (box []byte, encrypted bool) {
+	rest, marked := bytes.CutPrefix(content, []byte(encryptedMark))
+	if !marked || len(rest) < checksumBytes {
+		return nil, false
+	}
+	box = rest[checksumBytes:]
+	return box, bytes.Equal(rest[:checksumBytes], checksum(omitted, box))
+}
+
 // Encrypt returns a run that shows nothing but its seal and some hashes. It leaves out any slice.
 func (k Key) Encrypt(r Run) Run {
 	for place := indexPart; place <= restPart; place++ {
 		if omitted, content := r.splitPart(place); len(content) > 0 {
-			r.Data[place] = trust.SharedKey(k).Encrypt(slices.Concat(omitted, []byte(encryptedMark)), content)
+			box := trust.SharedKey(k).Encrypt(nil, content)
+			r.Data[place] = slices.Concat(omitted, []byte(encryptedMark), checksum(omitted, box), box)
 		}
 	}
 	r.Slice = nil
@@ -46,7 +68,7 @@ func (k Key) Encrypt(r Run) Run {
 func (k Key) Decrypt(r Run) Run {
 	for place := indexPart; place <= restPart; place++ {
 		omitted, content := r.splitPart(place)
-		if box, encrypted := bytes.CutPrefix(content, []byte(encryptedMark)); encrypted {
+		if box, encrypted := boxIn(omitted, content); encrypted {
 			if plain, ok := trust.SharedKey(k).Decrypt(box); ok {
 				r.Data[place] = slices.Concat(omitted, plain)
 			}
@@ -57,7 +79,8 @@ func (k Key) Decrypt(r Run) Run {
 
 func (r *Run) encryptedParts() (parts Parts) {
 	for place := indexPart; place <= restPart; place++ {
-		if _, content := r.splitPart(place); bytes.HasPrefix(content, []byte(encryptedMark)) {
+		omitted, content := r.splitPart(place)
+		if _, encrypted := boxIn(omitted, content); encrypted {
 			parts |= 1 << place
 		}
 	}

@@ -40,6 +40,15 @@ func TestAnEncryptedPageShowsOnlyItsShapeAndComesBackExactly(t *testing.T) {
 	if encrypted.CheckParts() == nil || encrypted.Checkable().CheckParts() != nil {
 		t.Error("only the parts that are not encrypted should match the seal")
 	}
+	for place, data := range encrypted.Data[:3] {
+		for i := range data {
+			damaged := encrypted
+			damaged.Data[place] = slices.Clone(data)
+			if damaged.Data[place][i] ^= 1; damaged.Checkable().CheckParts() == nil {
+				t.Fatalf("a phone would not notice damage to byte %d of part %d", i, place)
+			}
+		}
+	}
 	if encrypted.Parts() != page.Parts() || !slices.Equal(encrypted.Omitted(), []uint16{2}) {
 		t.Errorf("it has the parts %b, and omits %v", encrypted.Parts(), encrypted.Omitted())
 	}

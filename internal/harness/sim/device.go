@@ -196,7 +196,7 @@ func (w *World) join(number int) *device {
 }
 
 func (d *device) write(content event.Write) {
-	if d.app == nil || d.app.paused > 0 || d.joined == 0 {
+	if d.app == nil || d.app.paused > 0 || d.joined == 0 || d.world.holders[d.id] {
 		return
 	}
 	w := d.world
