@@ -88,6 +88,9 @@ func (c *Compactor) Waiting() bool { return len(c.waiting) > 0 }
 // Running reports whether any page is being made.
 func (c *Compactor) Running() bool { return len(c.running) > 0 }
 
+// Jobs is how many pages are being made.
+func (c *Compactor) Jobs() int { return len(c.running) }
+
 // Pending is the pages that are waiting or being made.
 func (c *Compactor) Pending() []event.Span { return slices.Concat(c.waiting, c.running) }
 

@@ -18,13 +18,24 @@ func (s *Server) absorb() {
 	if s.ledger.CanHoldMore() && !s.rebuild.planner.Busy() && !s.unplacedComing() && s.ledger.HoldPostponed() {
 		s.absorbed()
 	}
-	jobs := s.ledger.Jobs(s.cfg.Workers)
+	jobs := s.ledger.Jobs(s.decodingCores())
 	for _, job := range append(jobs, s.ledger.SpareJobs(s.spareCores(len(jobs)))...) {
 		s.later(func() func() {
 			finish := job()
 			return func() { finish(); s.absorbed() }
 		})
 	}
+}
+
+// decodingCores is how many pages may be decoded at once. The loop gets no more of the cores than any one job does, and
+// the air stands idle while it waits for them. So in a rebuild, a server with cores enough leaves it one, and leaves others to
+// the pages that are being made and to readers.
+func (s *Server) decodingCores() int {
+	const coresEnough = 4
+	if !s.wasWorking || s.cfg.Workers < coresEnough {
+		return s.cfg.Workers
+	}
+	return max(s.cfg.Workers/2, s.cfg.Workers-1-s.upkeep.compactor.Jobs()-s.ledger.Readers())
 }
 
 // spareCores is how many more old pages may have their ordinary bodies decoded, beside some jobs that are about to start.

@@ -256,6 +256,12 @@ func (s *Server) ChartsAwaitPhones() bool {
 	return s.rebuilding() && !s.heardThoseAwake() && !s.heardEnough()
 }
 
+// ChartsFarOff reports whether so many writes have still to come that ChartsAwaitPhones will be true for seconds more.
+func (s *Server) ChartsFarOff() bool {
+	const secondsOfWrites = 100_000
+	return s.writes.outboxes.Owed() > secondsOfWrites && s.ChartsAwaitPhones()
+}
+
 // heardThoseAwake reports whether the phones that are awake have answered, and their outboxes have come. An early chart
 // claims nothing of the others.
 func (s *Server) heardThoseAwake() bool {

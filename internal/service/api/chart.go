@@ -73,6 +73,9 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 		if err := a.awaitOutboxes(r); err != nil {
 			return server.Standing{}, false, err
 		}
+		if standing, farOff, err := a.chartsFarOff(r); farOff || err != nil {
+			return standing, false, err
+		}
 		err := afresh(func() error { return a.foldSoonest(r.Context(), &c) })
 		return c.Standing, c.Early != nil, err
 	})

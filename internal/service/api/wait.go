@@ -79,6 +79,20 @@ func (a *api) awaitOutboxes(r *http.Request) error {
 	})
 }
 
+// chartsFarOff reports whether a reader is to be refused with the site's standing, and no fold. At a large site, readers who
+// tried again and again would take a core from the very outboxes that they are waiting for.
+func (a *api) chartsFarOff(r *http.Request) (standing server.Standing, farOff bool, err error) {
+	if partial, err := flag(r, "partial"); partial || err != nil {
+		return standing, false, err
+	}
+	err = a.peek(r.Context(), func(s *server.Server) {
+		if farOff = s.ChartsFarOff(); farOff {
+			standing = s.Snapshot().Standing()
+		}
+	})
+	return standing, farOff, err
+}
+
 // awaitSite is awaitSettled for a read of the whole site. It gives the snapshot whose standing was accepted.
 func (a *api) awaitSite(r *http.Request) (snap *server.Snapshot, err error) {
 	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
