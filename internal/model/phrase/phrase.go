@@ -42,9 +42,10 @@ const (
 	Area = "engine."
 	// Count names the value of a message that is a whole number, and may choose a plural form.
 	Count = "count"
-	// CapitalCode and TermCode are the two messages that a reader words by rule. See Capital and Term.
+	// CapitalCode is a message that a reader words by rule. See Capital.
 	CapitalCode = "capital"
-	TermCode    = "term"
+	// TermCode is the other such message. See Term.
+	TermCode = "term"
 )
 
 var withoutMarks = strings.NewReplacer(opening, "\ufffd", field, "\ufffd", closing, "\ufffd")
