@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -96,9 +97,18 @@ func carersIn(file string) ([]enrolment.Carer, error) {
 	if file == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(file)
+	const longest = 4 << 20
+	in, err := os.Open(file)
 	if err != nil {
 		return nil, err
+	}
+	defer in.Close()
+	text, err := io.ReadAll(io.LimitReader(in, longest+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(text) > longest:
+		return nil, fmt.Errorf("%s is over 4 MiB, which is too long for a list of carers", file)
 	}
 	return enrolment.ReadCarers(text)
 }

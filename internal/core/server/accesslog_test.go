@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 )
 
 // logged is the different entries of the server's access log.
@@ -156,5 +157,22 @@ func TestOnlyANamedCarerWithTheirPINOpensANoteWithoutAReason(t *testing.T) {
 	}
 	if got, want := fmt.Sprint(openings), "map[Amal opened_note:true Bea overrode_note: unconscious:true]"; got != want {
 		t.Errorf("the log has %s, want %s", got, want)
+	}
+}
+
+func TestANoteThatIsSentAgainAfterAChangeOfKitIsOneEvent(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c"})
+	check(t, s.server.ChangeCarers([]roster.Carer{must(roster.NewCarer("Amal", "1234", s.random))}))
+	w := noteBy(`{"text":"assaulted"}`)
+	w.Kind = restricted.Kind
+	first := must(s.server.Submit("key", w))
+	s.run(2 * time.Second)
+	later := unlock.NewDealer([32]byte{8})
+	later.Earlier, s.cfg.Dealer = []*unlock.Dealer{s.cfg.Dealer}, later
+	s.replace()
+	s.wake(phones...)
+	s.run(5 * time.Second)
+	if again, err := s.server.Submit("key", w); err != nil || again != first || len(s.server.Roster().NoteKeys()) != 2 {
+		t.Errorf("%s was sent again as %s, with %d keys: %v", first, again, len(s.server.Roster().NoteKeys()), err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
@@ -27,6 +28,22 @@ func (s *Server) recordNoteKey(key roster.NoteKey) error {
 		return nil
 	}
 	return s.terms.Record(roster.Change{NoteKeys: []roster.NoteKey{key}})
+}
+
+// encryptNote encrypts an outside write with the site's newest key. If the history already has that write under an earlier
+// key, it uses that one, so that a write which is sent again after a change of kit is still one event.
+func (s *Server) encryptNote(idempotencyKey string, w event.Write) (event.Write, error) {
+	keys := s.roster.NoteKeys()
+	for i := range keys {
+		if keys[i].Salt != nil {
+			continue
+		}
+		earlier, err := restricted.Encrypt(w, keys[i:i+1], idempotencyKey)
+		if err == nil && s.ledger.Stamps(sequencer.KeyedEvent(idempotencyKey, earlier).ID) != nil {
+			return earlier, nil
+		}
+	}
+	return restricted.Encrypt(w, keys, idempotencyKey)
 }
 
 // ImportNoteKey lets this site open a restricted note of another's. It must come before the note is stamped, so that

@@ -123,7 +123,7 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 	}
 	if restricted.Is(w.Kind) && s.terms.Open() != 0 {
 		var err error
-		if w, err = restricted.Encrypt(w, s.roster.NoteKeys(), key); err != nil {
+		if w, err = s.encryptNote(key, w); err != nil {
 			return event.ID{}, err
 		}
 	}

@@ -119,6 +119,7 @@ func TestARestrictedNoteCanBeCarriedToANewSite(t *testing.T) {
 			t.Errorf("the kit does not open the notes of the format %s", format)
 		}
 	}
+	refused(t, "not a whole export", "notes", "unlock", "--kit", old.kit, old.kit)
 	if readsNote("phone", "export", "--partial", old.path("b")) || !readsNote("phone", "export", old.path("a"), old.path("b"), old.path("c")) {
 		t.Error("a rescue should open notes only for several phones together")
 	}

@@ -15,6 +15,8 @@ import (
 	"lifeboat/internal/service/export"
 )
 
+var errNotAnExport = errors.New("that file is not a whole export in the format jsonl or archive")
+
 // UnlockNotes copies an export or an archive, and adds the text and the key of each restricted note that a kit opens.
 // It returns how many those were, and how many notes there were in all.
 func UnlockNotes(w io.Writer, from io.Reader, kit *unlock.Dealer) (opened, notes int, err error) {
@@ -27,6 +29,9 @@ func UnlockNotes(w io.Writer, from io.Reader, kit *unlock.Dealer) (opened, notes
 	in.Buffer(nil, 8*event.MaxLine) // an archive has each body as a string, with escapes
 	for in.Scan() {
 		line := append(bytes.Clone(bytes.TrimSpace(in.Bytes())), '\n')
+		if text := bytes.TrimPrefix(line, []byte("\ufeff")); len(text) > 1 && (text[0] != '{' || !gjson.ValidBytes(text)) {
+			return opened, notes, errNotAnExport
+		}
 		if kind := gjson.GetBytes(line, "kind").Str; restricted.Is(kind) && !gjson.GetBytes(line, "opened").Exists() {
 			e := event.Event{Kind: kind, Body: []byte(gjson.GetBytes(line, "body").String())}
 			before := len(line)
@@ -36,6 +41,9 @@ func UnlockNotes(w io.Writer, from io.Reader, kit *unlock.Dealer) (opened, notes
 			notes++
 		}
 		_, _ = out.Write(line) // Flush reports any failure
+	}
+	if errors.Is(in.Err(), bufio.ErrTooLong) {
+		return opened, notes, errNotAnExport
 	}
 	return opened, notes, errors.Join(in.Err(), out.Flush())
 }
