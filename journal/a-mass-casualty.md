@@ -21,3 +21,16 @@ The queues first used the board's order, with flags. But a phone has no vital si
 
 **The board was too slow.** At Ridgeback's size, with the CPU slowed four times on a busy machine, its 40 rows with flags took a median of 552 ms to open, and 1,094 ms in Arabic.
 The profile showed layout, and 140 KB of rows from the engine. It now asks for eight rows, which is 10 KB, and adds more as it is scrolled.
+
+**Measured,** by `web/test/speed/screens.js`: 1.2 million events, 90 patients on the board and 537 in care. The browser was slowed 3.4 to 4.6 times, and shared two cores with the server and three phones, on a machine that was loaded twice over.
+So these do not show that every screen opens within 200 ms, and no run on a quiet machine has finished. Each is the median, and the worst, of five, in ms.
+
+| Screen | English | Arabic |
+| --- | --- | --- |
+| Board | 113; 275 | 132; 360 |
+| Mass casualty | 68; 180 | 42; 79 |
+| Wristbands | 105; 117 | 81; 127 |
+| Queues and beds | 164; 400 | 250; 906 |
+| Trends | 236; 1,459 | 119; 285 |
+| To do | 224; 377 | 288; 403 |
+| Chart | 473; 533 | 241; 935 |

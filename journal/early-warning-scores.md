@@ -27,3 +27,7 @@ With no server, only an open chart subscribes to its observations, to save airti
 A hub cannot score a set itself, as it knows no ages. So the author marks a set that bears on a flag, and those have a topic of their own.
 
 Laboratory results are text with their units. Haemoglobin is in g/dl in one country and g/l in the next, so a number under a fixed label invites a tenfold slip.
+
+## Not settled
+
+The drill's generated ward has 80 of its 90 patients flagged. Its vital signs were not made to be scored, but a real ward that was flagged so widely would need its own thresholds.

@@ -12,7 +12,7 @@ import { inboxScreen } from "./screens/inbox.js";
 import { moreScreen } from "./screens/more.js";
 /** @import { Status } from "./types.js" */
 
-const badge = h("span", { class: "badge" });
+const badge = h("span", { class: "badge", dir: "ltr" });
 
 const holderScreen = () => ({ title: t("roles.holder"), draw: () => h("p", {}, t("roles.holder_does")) });
 

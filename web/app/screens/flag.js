@@ -5,8 +5,11 @@ import { dotted, when } from "../words.js";
 /** @import { Score, Summary } from "../types.js" */
 
 /** @param {Score} score */
-const headline = ({ level, name, points, partial }) =>
-  t(`flag.${level}`, { score: t(partial ? "flag.partial_score" : "flag.score", { name, points }) });
+function headline({ level, name, points, partial }) {
+  const score = t(partial ? "flag.partial_score" : "flag.score", { name, points });
+  // A child's GCS flags them and adds no points. A score of 0 beside that flag would read as reassurance.
+  return t(`flag.${level}`, { score: points > 0 ? score : t("flag.danger_sign") });
+}
 
 /**
  * The readings behind a score. One that is older than the rest has its own time.
