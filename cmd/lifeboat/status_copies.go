@@ -20,7 +20,7 @@ func printHubs(t table, x *server.Exposure) {
 		t.row("hubs\tnone: no phone has been reached by another. Check firewalls, and turn off client isolation on the access point.")
 		t.row("\t%s", effect)
 	default:
-		t.row("hubs\tnone: no connected phone listens for others. Browsers cannot, and `lifeboat phone run` does.")
+		t.row("hubs\tnone: no connected phone listens for others. Browsers cannot, and the Android app and `lifeboat phone run` do.")
 		t.row("\t%s", effect)
 	}
 }

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { controlsCutOff, screenshot } from "./browser.js";
+import { nativeHost } from "./native-app.js";
 import { enrolAmongHubs, NativePhone } from "./native.js";
 import { openConsole, press } from "./operator.js";
 import { eventually, Site } from "./site.js";
@@ -101,7 +102,7 @@ test("with no server, carers sign in and open a restricted note, and the next se
   await second.press("Close");
   for (const [method, argument] of Object.entries({ paper: "P-1", handover: null, find: "assaulted", board: null }))
     assert.ok(!JSON.stringify(await call(first, method, argument)).includes(secret), method);
-  for (const { page } of [first, second]) assert.ok(!(await storedText(page)).includes(secret));
+  if (!nativeHost) for (const { page } of [first, second]) assert.ok(!(await storedText(page)).includes(secret));
 
   await second.page.reload();
   await site.serve("--kit", site.kit);
@@ -143,7 +144,8 @@ test("a reader cannot write, a holder is shown nothing even by a hub, and either
   await site.destroy();
   await first.record("Allergy", { "Allergic to": "chlorhexidine" });
   await first.sees("On three phones");
-  await eventually(async () => assert.doesNotMatch(await storedText(second.page), /cefazolin|chlorhexidine/));
+  if (!nativeHost)
+    await eventually(async () => assert.doesNotMatch(await storedText(second.page), /cefazolin|chlorhexidine/));
 
   await site.serve("--kit", site.kit);
   await eventually(() => site.run("role", "second", "carer"));

@@ -10,7 +10,7 @@ export function hubsCard({ hubs, listening }) {
   const advice =
     listening > 0
       ? "No phone has been reached by another. Check firewalls, and turn off client isolation on the access point."
-      : "No connected phone listens for others. Browsers cannot, and “lifeboat phone run” does.";
+      : "No connected phone listens for others. Browsers cannot, and the Android app and “lifeboat phone run” do.";
   return card(
     "While there is no server",
     hubs > 0

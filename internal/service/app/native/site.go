@@ -60,7 +60,7 @@ func openSite(cfg Config, name string) (_ *site, err error) {
 	}
 	cache := atomicstore.Open(s.charts)
 	s.app, err = app.Open(app.Config{
-		Store: s.records, Cache: cache, Shred: s.shredder(cache), Dial: link.Dialer{}.Dial, Zone: cfg.Zone, Clock: deviceClock(),
+		Store: s.records, Cache: cache, Shred: cache.SyncAndPurge, Dial: link.Dialer{}.Dial, Zone: cfg.Zone, Clock: deviceClock(),
 		SyncPeriod: cfg.SyncPeriod, CopiedWhileRunning: folder.CopiedWhileRunning(s.dir), StartHost: s.startHost,
 	})
 	if err != nil {
@@ -84,19 +84,6 @@ func (s *site) openCharts() (err error) {
 	}
 	s.charts, err = folder.OpenPhoneWith(keys, s.chartsDir(), diskstore.Options{})
 	return err
-}
-
-// shredder gives the function that clears a revoked phone's deleted charts out of the files. The app calls it at every
-// turn, so it does nothing once it has succeeded. The engine clears its own store.
-func (s *site) shredder(cache *atomicstore.Store) func() error {
-	done := false
-	return func() (err error) {
-		if !done {
-			err = cache.SyncAndPurge()
-		}
-		done = err == nil
-		return err
-	}
 }
 
 // call runs one of a screen's requests.

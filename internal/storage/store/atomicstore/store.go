@@ -27,6 +27,7 @@ type Store struct {
 	lastSlot uint64
 	unused   []uint64 // slots that the durable index may still name
 	changed  bool     // since the index was last put
+	purged   bool     // since a slot was last deleted
 }
 
 // An entry is one line of the stored index. Keys are bytes, since they need not be text.
@@ -120,6 +121,7 @@ func (s *Store) Sync() error {
 	defer s.mu.Unlock()
 	for _, slot := range s.unused[:freed] {
 		s.beneath.Delete(slotKey(slot))
+		s.purged = false
 	}
 	s.unused = s.unused[freed:]
 	return nil
@@ -144,14 +146,17 @@ func (s *Store) putIndex() (freed int) {
 func (s *Store) Damage() []string { return s.beneath.Damage() }
 
 // SyncAndPurge syncs, and then has the store beneath clear the unused slots out of its files, if it can.
+// It costs nothing if no slot has fallen out of use since it was last called.
 func (s *Store) SyncAndPurge() error {
 	purger, purges := s.beneath.(store.Purger)
 	if err := s.Sync(); err != nil || !purges {
 		return err
 	}
-	purger.Purge()
 	s.mu.Lock()
-	s.changed = true // deletions reach the disk only with a later put
+	if !s.purged {
+		purger.Purge()
+		s.purged, s.changed = true, true // deletions reach the disk only with a later put
+	}
 	s.mu.Unlock()
 	return s.Sync()
 }

@@ -48,3 +48,24 @@ func TestACrashLeavesExactlyTheLastSyncAndNoStraySlots(t *testing.T) {
 		}
 	}
 }
+
+type purgeCounter struct {
+	*memstore.Store
+	purges int
+}
+
+func (c *purgeCounter) Purge() { c.purges++ }
+
+func TestEachRoundOfDeletionsIsPurgedOnce(t *testing.T) {
+	beneath := &purgeCounter{Store: memstore.New()}
+	st := atomicstore.Open(beneath)
+	for round := 1; round <= 3; round++ {
+		st.Put("chart", []byte("private"))
+		st.Delete("chart")
+		storetest.Must(t, st.SyncAndPurge())
+		storetest.Must(t, st.SyncAndPurge())
+		if beneath.purges != round {
+			t.Fatalf("%d purges after %d rounds", beneath.purges, round)
+		}
+	}
+}

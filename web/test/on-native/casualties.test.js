@@ -1,0 +1,1 @@
+import "../casualties.test.js";

@@ -1,0 +1,1 @@
+import "../referral.test.js";

@@ -1,0 +1,1 @@
+import "../worsening.test.js";
