@@ -29,3 +29,8 @@ That gave eight to twelve times as many entries. Real carers probably keep to fe
 Leaving out an opening that the same person's write proves would save more. It was not built: the phone would have to hold each entry back to see whether a write follows.
 
 These compare one copy with one copy. The log has six plain copies and the history at least two coded ones, so on nearly full phones the log's share would be larger, but for the 4% limit.
+
+## Pocketed phones
+
+The server at first served the log only every 2 s, and a pocketed phone connects for about a quarter of a second. With six such phones, an entry stayed unsafe for up to twelve sync periods.
+Now a phone's arrival, or any of its messages about the log, starts a round at once, and its own round waits until it has handed over its entries.

@@ -17,8 +17,9 @@ const (
 	// New entries reach the disk within storeEvery, and set off for the phones within tendEvery.
 	storeEvery = time.Second
 	tendEvery  = 2 * time.Second
-	// While older segments are being fetched, one request follows another after this long.
-	fetchEvery = 50 * time.Millisecond
+	// A pocketed phone connects only for a moment, so any news from a client starts a round at once. A round visits every
+	// client, and is followed by a rest of this long for each. That keeps the log to about 1% of the server's thread.
+	restPerClient = 250 * time.Microsecond
 	// A client that leaves a request unanswered for this long is passed over.
 	answerWithin = 10 * time.Second
 	// mostSent is how many clients are sent segments, or asked for their entries, in one round.
@@ -52,6 +53,7 @@ type link struct {
 // Receive takes one of the log's messages. The term is the open one, or zero.
 func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, message wire.Message) error {
 	p, k := l.peers.Of(c.Client), l.links.Of(c)
+	l.tendAt = l.restUntil
 	switch m := message.(type) {
 	case *wire.LogHeld:
 		p.held = m.Held
@@ -59,7 +61,6 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 		k.waiting = k.waiting || m.Waiting && !k.maySend
 	case *wire.LogSegments:
 		l.takeSegments(p, k, m)
-		l.tendAt = min(l.tendAt, now+fetchEvery)
 	case *wire.Accesses:
 		if !k.maySend || len(m.Entries) > wire.MaxAccesses || term == 0 {
 			return errUnasked // the phone sends them again on its next connection
@@ -73,7 +74,7 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 		if after := l.Store(term); after.To > before.To {
 			k.numbered = k.numbered.Extend(event.Span{Term: term, From: before.To + 1, To: after.To})
 		}
-		p.askAt = now + time.Duration(len(m.Entries))*entryEvery
+		p.askAt = now + time.Duration(max(1, len(m.Entries)))*entryEvery
 	}
 	return nil
 }
@@ -82,6 +83,7 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 func (l *Log) Fenced(h *clients.Client) {
 	p := l.peers.Of(h)
 	p.held, p.useless = nil, nil
+	l.tendAt = l.restUntil
 }
 
 func (l *Log) takeSegments(p *peer, k *link, m *wire.LogSegments) {
@@ -122,10 +124,11 @@ func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Se
 	if now < l.tendAt {
 		return
 	}
-	l.tendAt = now + tendEvery
+	l.tendAt, l.restUntil = now+tendEvery, now+tendEvery
 	if busy() {
 		return
 	}
+	l.restUntil = now + min(tendEvery, time.Duration(len(l.clients.All))*restPerClient)
 	sessions := slices.DeleteFunc(l.clients.Seated(), func(c *clients.Session) bool {
 		return c.Stalled || !c.Fenced && !c.Client.Member.Revoked
 	})
@@ -166,9 +169,11 @@ func (l *Log) spread(sessions []*clients.Session, send Sender) {
 			owed[c.Client] = l.shelf().Held().Minus(l.peers.Of(c.Client).held)
 		}
 		if k := l.links.Of(c); len(owed[c.Client]) > 0 && !k.sending && !k.full && sent < mostSent {
-			k.sending = true
 			sent++
-			send(c, &wire.LogSegments{Segments: l.shelf().Gather(owed[c.Client], wire.LogBatchBytes)})
+			segments := l.shelf().Gather(owed[c.Client], wire.LogBatchBytes) // there are none while the disk's reads fail
+			if k.sending = len(segments) > 0; k.sending {
+				send(c, &wire.LogSegments{Segments: segments})
+			}
 		}
 	}
 }

@@ -44,10 +44,11 @@ type Log struct {
 	unnumbered []access.Entry
 	block      block
 
-	peers   clients.Notes[*clients.Client, peer]
-	links   clients.Notes[*clients.Session, link]
-	tendAt  time.Duration
-	storeAt time.Duration
+	peers     clients.Notes[*clients.Client, peer]
+	links     clients.Notes[*clients.Session, link]
+	tendAt    time.Duration
+	restUntil time.Duration // no round begins before this, whatever the news
+	storeAt   time.Duration
 
 	copied    event.Spans // the entries that had all their copies when they were last counted
 	recountAt time.Duration

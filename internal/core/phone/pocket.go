@@ -65,6 +65,7 @@ func (p *Phone) quietFacts() quiet.Facts {
 		f.Linked = true
 		f.Busy = l.busy() || l.unanswered > 0 || l.waiting || p.Needs().Retired // its host must see that it has retired
 		f.Synced = p.schedule.after != 0 && !l.syncing && l.pocket.syncedAt < l.pocket.askedAt && l.pocket.askedAt <= l.pocket.newsAt
+		f.Synced = f.Synced && len(p.unsentAccesses()) == 0 // a round waits for those as long as for a sync
 		f.Rebuilding, f.WaitingFor = l.news.Rebuilding, l.news.WaitingFor
 	}
 	return f

@@ -176,3 +176,28 @@ func TestANoteThatIsSentAgainAfterAChangeOfKitIsOneEvent(t *testing.T) {
 		t.Errorf("%s was sent again as %s, with %d keys: %v", first, again, len(s.server.Roster().NoteKeys()), err)
 	}
 }
+
+func TestPhonesThatConnectOnlyForAMomentHandOverKeepAndReturnTheAccessLog(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c"})
+	s.run(5 * time.Second)
+	s.putAway(phones...)
+	callEach := func() {
+		for _, h := range phones {
+			s.run(2 * time.Second)
+			s.connect(h.Phone)
+			s.run(200 * time.Millisecond)
+			s.putAway(h)
+		}
+	}
+	s.openCharts(phones[0], 0, 5)
+	callEach()
+	if unsafe := s.server.AccessLog().Unsafe; len(s.logged()) != 5 || unsafe > 0 {
+		t.Fatalf("the log has %d entries, of which %d are unsafe", len(s.logged()), unsafe)
+	}
+	s.replace()
+	callEach()
+	callEach()
+	if len(s.logged()) != 5 {
+		t.Errorf("%d entries have come back", len(s.logged()))
+	}
+}
