@@ -14,6 +14,7 @@ import (
 
 // Intruded is the events, in order, that a revoked phone or token got into the history through a server that had not heard of the
 // revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
+// A phone that is no longer a carer's counts as revoked here.
 func (q *Queue) Intruded() (ids []event.ID) {
 	h := q.history
 	if records := h.Roster.Vector().Len(); q.cleared == nil || records != q.clearedUnder {
@@ -22,12 +23,12 @@ func (q *Queue) Intruded() (ids []event.ID) {
 	members := h.Roster.Members()
 	for i := range members {
 		m := &members[i]
-		if !m.Revoked || m.Line != m.Phone || q.isCleared(m) {
+		if m.MayWrite() || m.Line != m.Phone || q.isCleared(m) {
 			continue
 		}
-		untrusted := m.Untrusted(h.Extent)
+		untrusted := m.AfterItsRight(h.Extent)
 		for _, id := range h.Ledger.FirstStampedIn(m.Phone, untrusted) {
-			if !h.Roster.Reviewed()[id] && !m.Written.Has(id) && h.HasEvent(id) && !q.knownBefore(id, untrusted) {
+			if !h.Roster.Reviewed()[id] && !m.Written.Has(id) && !m.WrittenAsCarer.Has(id) && h.HasEvent(id) && !q.knownBefore(id, untrusted) {
 				ids = append(ids, id)
 			}
 		}
@@ -46,7 +47,7 @@ func (q *Queue) Intruded() (ids []event.ID) {
 func (q *Queue) isCleared(m *roster.Member) bool {
 	l := q.history.Ledger
 	revision := l.RevisionOf(m.Phone)
-	if q.cleared[m.Phone] != revision && len(l.FirstStampedIn(m.Phone, m.Untrusted(l.Known()))) == 0 {
+	if q.cleared[m.Phone] != revision && len(l.FirstStampedIn(m.Phone, m.AfterItsRight(l.Known()))) == 0 {
 		q.cleared[m.Phone] = revision
 	}
 	return q.cleared[m.Phone] == revision

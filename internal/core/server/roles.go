@@ -25,7 +25,7 @@ func (s *Server) ChangeRole(name string, role roster.Role) error {
 	change := roster.Change{Role: &roster.RoleChange{Phone: m.Phone, Role: role}}
 	if m.Role.Writes() {
 		s.Commit()
-		change.Written = s.writtenBy(m.Phone)
+		change.Written, change.Stamped = s.writtenBy(m.Phone), s.history.Extent
 	}
 	s.makeRoom(len(pack.Encode(change)))
 	return s.announce(change)

@@ -192,3 +192,27 @@ func TestAWriteWhoseReceiptWasLostAsItsPhoneBecameAHolderBecomesSafe(t *testing.
 		t.Errorf("it is %q", s.told[id])
 	}
 }
+
+func TestAWriteThatABlankServerTookBeforeItHeardOfARoleIsFlagged(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c", "away"})
+	away := phones[3]
+	s.allergy(away)
+	s.syncAll()
+	s.putAway(away)
+	check(t, s.server.ChangeRole("away", roster.RoleReader))
+	late := s.allergy(away)
+	for range 2 {
+		s.replace()
+		s.wake(away)
+		s.run(5 * time.Second)
+		s.wake(phones...)
+		s.run(5 * time.Second)
+		if flagged := must(s.server.Intruded()); len(flagged) != 1 || flagged[0].ID != late || s.server.Status().Events != 2 {
+			t.Fatalf("%d events are flagged, of %d", len(flagged), s.server.Status().Events)
+		}
+	}
+	check(t, s.server.AcceptEvents([]event.ID{late}))
+	if flagged := must(s.server.Intruded()); len(flagged) > 0 {
+		t.Errorf("%d events are flagged after the acceptance", len(flagged))
+	}
+}

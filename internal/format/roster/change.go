@@ -88,7 +88,7 @@ type Change struct {
 	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
 	// Its line starts as written off.
 	Superseded bool `cbor:"32,keyasint,omitempty"`
-	// Stamped goes with a Revoke, or a Token's revocation: every position that the server knew of.
+	// Stamped goes with a Revoke, a Role, or a Token's revocation: every position that the server knew of.
 	// With a RevokeServer it is those that the server held, and counts only if Bounded is set.
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
 	// Bounded goes with Stamped: no position beyond that is trusted. Without it, as before 0.6.0, the record's own term
@@ -211,6 +211,8 @@ type Member struct {
 	Role        Role
 	// WrittenAsCarer is the writes that were known of, and were not yet safe, when it stopped being a carer's phone.
 	WrittenAsCarer stretch.Ranges
+	// StampedAsCarer is the positions that were known then.
+	StampedAsCarer event.Spans
 }
 
 // A Vector says how much of a roster is held: for each term, records 1 to n.

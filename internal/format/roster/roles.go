@@ -50,11 +50,12 @@ type RoleChange struct {
 	Role  Role
 }
 
-func (r *Roster) changeRole(change RoleChange, written stretch.Ranges) {
+func (r *Roster) changeRole(change RoleChange, written stretch.Ranges, stamped event.Spans) {
 	for i := range r.members {
 		if m := &r.members[i]; m.Phone == change.Phone {
 			m.Role = change.Role
 			m.WrittenAsCarer = m.WrittenAsCarer.Union(written)
+			m.StampedAsCarer = m.StampedAsCarer.Union(stamped)
 		}
 	}
 }
@@ -64,4 +65,19 @@ func (r *Roster) changeRole(change RoleChange, written stretch.Ranges) {
 func (r *Roster) RoleForbids(id event.ID) bool {
 	i, listed := r.byLine[id.Phone]
 	return listed && !r.members[i].Role.Writes() && !r.members[i].WrittenAsCarer.Has(id) && !r.reviewed[id]
+}
+
+// MayWrite reports whether the phone is a carer's, and is not revoked.
+func (m *Member) MayWrite() bool { return !m.Revoked && m.Role.Writes() }
+
+// AfterItsRight is those of some positions at which a server may have stamped the phone's writes without having heard that it
+// was revoked, or was no longer a carer's.
+func (m *Member) AfterItsRight(of event.Spans) (after event.Spans) {
+	if m.Revoked {
+		after = m.Untrusted(of)
+	}
+	if !m.Role.Writes() {
+		after = after.Union(of.Minus(m.StampedAsCarer))
+	}
+	return after
 }

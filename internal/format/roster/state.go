@@ -148,7 +148,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 			r.members[i].Ward = c.Assign.Ward
 		}
 	case c.Role != nil:
-		r.changeRole(*c.Role, c.Written)
+		r.changeRole(*c.Role, c.Written, c.Stamped)
 	case len(c.Carers) > 0:
 		r.changeCarers(c.Carers)
 	case len(c.NoteKeys) > 0:

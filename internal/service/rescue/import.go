@@ -302,5 +302,5 @@ func newest(set event.Spans) event.Spans { return set[max(0, len(set)-event.MaxS
 // predatesRevocation reports whether a line is of a revoked or retired phone of this site, at a position that is trusted.
 func predatesRevocation(s *server.Server, line Line) bool {
 	author := s.Roster().Author(line.ID.Phone)
-	return author.Revoked && !line.Flagged && isOwnTerm(s, line.Position.Term) && len(author.Untrusted(event.Spans{line.Position.Span()})) == 0
+	return !author.MayWrite() && !line.Flagged && isOwnTerm(s, line.Position.Term) && len(author.AfterItsRight(event.Spans{line.Position.Span()})) == 0
 }

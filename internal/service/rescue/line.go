@@ -34,7 +34,7 @@ func (h *History) WriteLines(w io.Writer) error {
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()))
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
-		untrusted := author.Revoked && len(author.Untrusted(event.Spans{e.Position.Span()})) > 0
+		untrusted := len(author.AfterItsRight(event.Spans{e.Position.Span()})) > 0
 		if (untrusted || h.roster.Flagged()[e.ID] || e.ID.Phone == 0 && h.roster.Doubted().Has(e.Position)) && !h.roster.Reviewed()[e.ID] {
 			author.Name += report.AfterRevocation
 		}
