@@ -78,9 +78,9 @@ test("a mass casualty", async (t) => {
     await gate.button("Yellow").dblclick();
     await gate.sees("Last recorded: M-1");
     await takeIn("M-2", "Green", { "Needs theatre": true });
-    await gate.fill({ Wristband: "m-2" });
+    await gate.page.getByLabel("Wristband").pressSequentially("m-2\nm-2\n"); // a scanner that fires twice
     await gate.press("Red");
-    await gate.sees(/M-2 already belongs to/);
+    await gate.sees(/M-2 already belongs to.*Triage is now green · arrived/);
     await assertFits(gate.page, "en-taken");
     await gate.press("Same patient: record red");
     await eventually(() => assert.deepEqual(kindsOf("M-2"), ["register", "triage", "task", "triage"]));

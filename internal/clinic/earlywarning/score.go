@@ -103,6 +103,9 @@ type Score struct {
 func (t *Table) Score(who identity.Identity, readings Readings) Score {
 	at := readings.At()
 	years, known := identity.YearsOn(time.UnixMilli(at).UTC(), who.Age, who.Born)
+	if !known {
+		years, known = identity.RoughYearsOf(who.Age)
+	}
 	scale := t.scales[len(t.scales)-1]
 	for _, s := range t.scales {
 		if known && s.fromAge <= years {

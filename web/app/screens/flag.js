@@ -15,12 +15,12 @@ function headline({ level, name, points, partial }) {
  * The readings behind a score. One that is older than the rest has its own time.
  * @param {Score} score
  */
-function causes({ causes = [], at }) {
+function causes({ causes = [], at, age_unknown }) {
   const readings = causes.map((cause) => {
     const reading = t("chart.sign", { name: t(`flag.sign.${cause.sign}`), value: cause.value });
     return when(cause.at) === when(at) ? reading : t("chart.signs_at", { readings: reading, time: when(cause.at) });
   });
-  return dotted(say(readings), when(at));
+  return dotted(say(readings), when(at), age_unknown && t("flag.age_unknown"));
 }
 
 /**
@@ -35,10 +35,4 @@ export const flagLine = ({ flag }) =>
  * @param {Summary} patient
  */
 export const flagCard = ({ flag }) =>
-  flag &&
-  h(
-    "p",
-    { class: "flag", "data-level": flag.level },
-    h("strong", {}, headline(flag)),
-    dotted(causes(flag), flag.age_unknown && t("flag.age_unknown")),
-  );
+  flag && h("p", { class: "flag", "data-level": flag.level }, h("strong", {}, headline(flag)), causes(flag));

@@ -11,11 +11,11 @@ import { record } from "../record.js";
 import { scanner } from "../scanner.js";
 import { deliberate, steady } from "../steady.js";
 import { siteNow } from "../time.js";
-import { capital, reason } from "../words.js";
+import { capital, dotted, reason, when } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { wristbandsScreen } from "./wristbands.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Body } from "../types.js" */
+/** @import { Body, Chart } from "../types.js" */
 
 const categories = ["red", "yellow", "green", "grey", "black"];
 const longestWristband = 60;
@@ -33,6 +33,19 @@ async function recordCasualty({ key, token, arrives, category, details: { theatr
 }
 
 /**
+ * What tells one casualty with no name from another, and the triage that a new one would replace.
+ * @param {Chart} chart
+ */
+function presentState({ triage, complaint, stays }) {
+  const arrived = stays.at(-1)?.arrived;
+  return dotted(
+    triage.category ? t("surge.triaged", { category: term("category", triage.category) }) : t("patient.no_triage"),
+    complaint,
+    arrived && t("surge.arrived", { time: when(arrived) }),
+  );
+}
+
+/**
  * Finds out whether a wristband is already somebody's. A patient who is in care is only triaged again.
  * @param {string} wristband
  * @param {Body} details
@@ -42,10 +55,10 @@ async function checkWristband(wristband, details) {
   if (wristband.length > longestWristband) throw new Error(t("surge.not_a_wristband"));
   const taken = await wearer(wristband);
   if (!taken) return { key: wristband, arrives: true };
-  const { discharged, records } = await call("chart", { key: taken.key, lines: 0 });
+  const chart = await call("chart", { key: taken.key, lines: 0 });
   const described = Boolean(details.sex ?? details.age ?? details.complaint);
-  const arrives = Boolean(discharged) || records === 0 || described;
-  return { key: taken.key, arrives, warning: await takenWarning(taken.key) };
+  const arrives = Boolean(chart.discharged) || chart.records === 0 || described;
+  return { key: taken.key, arrives, warning: `${await takenWarning(taken.key)} ${presentState(chart)}` };
 }
 
 /**
@@ -101,7 +114,11 @@ function casualtyForm(ward, done) {
     form.inert = false;
   }
 
-  wristband.addEventListener("keydown", ({ key }) => (scannerTypes ||= key === "Enter"));
+  wristband.addEventListener("keydown", ({ key }) => {
+    if (key !== "Enter") return;
+    scannerTypes = true;
+    wristband.select(); // so that a second scan replaces the first, and is not added to it
+  });
   const colours = categories.map((category) => {
     const attributes = { type: "button", "data-category": category, onclick: () => submit(category) };
     return h("button", attributes, capital(term("category", category)));
