@@ -299,3 +299,18 @@ func TestFilesThatWereLockedUnderTheOldKitStillOpen(t *testing.T) {
 	}
 	refused(t, "not from the site of that kit", "phone", "export", "--partial", "--kit", site.path("kit"), site.rescueFile("amal"))
 }
+
+func TestASpareThatIsLeftRunningSignsNobodyInWithTheOldKit(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen")
+	write("safe", 1, phones...)
+	spare := site.serve("spare", anyPort, "--kit", site.kit, "--peer", first.url)
+	eventually(t, "the spare has the records", func() bool { return spare.statusField("role.copy.entries").Int() == 3 })
+	oldKit := site.changeKit(first, phones...)
+	eventually(t, "the spare is told", func() bool { return spare.statusField("role.revoked").Bool() })
+	spare.refusesKit(oldKit, "revoked")
+	first.stop()
+	eventually(t, "the spare takes over", func() bool { return !spare.statusField("role.spare").Bool() })
+	spare.refusesKit(oldKit, "revoked")
+}

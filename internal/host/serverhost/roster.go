@@ -75,7 +75,17 @@ func (h *Host) heed(known *roster.Roster) {
 }
 
 // toldRevoked reports whether a leader has said that this server is revoked. The roster cannot say so, since a revoked
-// server is sent none. That word is not the kit's, so it is only shown.
+// server is sent none. That word is not the kit's, so it never stops the server from taking phones.
 func (h *Host) toldRevoked() bool {
 	return slices.ContainsFunc(h.peers.Since(time.Time{}), func(s peer.Sighting) bool { return s.Verdict == string(server.StandbyRevoked) })
+}
+
+// Shunned reports whether another server has said that this one is revoked, and no phone shows otherwise by talking to it.
+// It then knows of no later revocation or change of kit, so it cannot tell who may read its records.
+func (h *Host) Shunned() bool {
+	shunned := h.toldRevoked()
+	if current, _ := h.currentRole(); shunned && current.core != nil {
+		_ = current.core.peek(func(s *server.Server) { shunned = s.PhonesInTouch() == 0 }) // a core that has stopped has no phones
+	}
+	return shunned
 }

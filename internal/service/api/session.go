@@ -48,6 +48,9 @@ func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 }
 
 func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {
+	if a.host.Shunned() {
+		return token.Token{}, reply.Errorf(http.StatusForbidden, "this server has been revoked, or its kit replaced; use the site's own server")
+	}
 	who, err := a.findToken(r.Context(), secret)
 	// A standby or a locked server may wait for weeks, so a browser is asked for the kit and not told to try again.
 	if errors.Is(err, errNoRoster) && r.Header.Get("Authorization") == "" && (a.host.Locked() || a.host.Role().Standby != nil) {
