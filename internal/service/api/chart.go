@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -37,6 +38,7 @@ type chart struct {
 	Records     int             `json:"records"`
 
 	undecoded bool // it may have been read without old bodies that the server has
+	awaited   bool // an earlier try found it in use, and could not give it yet
 	complete  bool // the reader will not take it early
 	timeline  []*record.Record
 	stream    *clinic.Lines // set if the timeline has only what the state rests on
@@ -77,6 +79,7 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 			return standing, false, err
 		}
 		err := afresh(func() error { return a.foldSoonest(r.Context(), &c) })
+		c.awaited = !complete && c.Standing.State == server.Rebuilding && c.inUse()
 		return c.Standing, c.Early != nil, err
 	})
 	if err == nil {
@@ -99,7 +102,11 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 // without those, so it waits.
 func (a *api) foldSoonest(ctx context.Context, c *chart) error {
 	c.undecoded = false
-	if err := a.foldChart(ctx, c); err != nil || !c.undecoded || c.Early != nil || !c.Standing.Unsettled() {
+	err := a.foldChart(ctx, c)
+	if errors.Is(err, errStillLacking) {
+		return nil
+	}
+	if err != nil || !c.undecoded || c.Early != nil || !c.Standing.Unsettled() {
 		return err
 	}
 	if c.inUse() && c.names.Standing().Missing > 0 {
@@ -165,6 +172,9 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 	}
 	read := reading{}
 	site, allowance := site.Within(a.chainReader(ctx, c, read, true), need)
+	if c.awaited {
+		site.Read = a.unlessLacking(ctx, c, site.Read, read, allowance)
+	}
 	if err := c.fold(site, read); err != nil {
 		return false, err
 	}
@@ -337,14 +347,16 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 func (c *chart) fold(site clinic.Site, read reading) (err error) {
 	switch record.TypeOf(c.Entity) {
 	case record.PatientType:
-		c.Patient, err = site.Patient(c.Key)
-		if err == nil {
+		var patient *clinic.Patient
+		if patient, err = site.Patient(c.Key); err == nil {
+			c.Patient = patient
 			c.timeline = c.Patient.Timeline
 			c.Patient.Timeline = nil
 		}
 	case record.UnitType:
-		c.Unit, err = site.Blood().Unit(c.Key)
-		if err == nil {
+		var unit *blood.Unit
+		if unit, err = site.Blood().Unit(c.Key); err == nil {
+			c.Unit = unit
 			c.timeline = c.Unit.Timeline
 			c.Unit.Timeline = nil
 		}

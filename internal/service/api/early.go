@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -52,6 +54,27 @@ func (c *chart) narrow(doubt record.Doubt) record.Doubt {
 	}
 	doubt.Since = c.Early.Since.UnixMilli()
 	return doubt
+}
+
+// errStillLacking ends the fold of a chart in use that would be refused again.
+var errStillLacking = errors.New("the chart still lacks what care needs")
+
+// unlessLacking has a fold stop as soon as the chart's own chain shows that it cannot be given yet. To fold a long chart
+// at every try would take a core from the rebuild that the reader is waiting for.
+func (a *api) unlessLacking(
+	ctx context.Context, c *chart, readChain func(event.Entity) ([]event.Entry, error), read reading, allowance *abridge.Allowance,
+) func(event.Entity) ([]event.Entry, error) {
+	return func(e event.Entity) ([]event.Entry, error) {
+		entries, err := readChain(e)
+		own := read[e]
+		lacking := e == c.Entity && own.Standing.State == server.Rebuilding && own.Early == nil
+		fullerReadMayDo := c.undecoded && !c.complete || allowance.Omitted(record.TypeOf(e)) > 0
+		if err != nil || !lacking || fullerReadMayDo {
+			return entries, err
+		}
+		c.mark, c.Early = markOf(own.Standing), nil
+		return nil, cmp.Or(a.hurry(ctx, c, read), errStillLacking)
+	}
 }
 
 // hurry has the server fetch first what a chart lacks. Its essentials come first, since they say whether it is in use.
