@@ -18,6 +18,8 @@ const (
 	ManyUnnamed = 48
 	// Keepers are sent the index as soon as there is that much, and otherwise this often while it is outstanding.
 	sendIndexEvery = 50 * time.Millisecond
+	// While outboxes pour in, several share one message. An index of 400 entries takes a quarter more bytes for each than one of 2,000.
+	sendBacklogIndexEvery = 120 * time.Millisecond
 	// MostNamedAtOnce is how many of the oldest are sent, so that a keeper who takes a late one's place has a bounded amount to catch up on.
 	MostNamedAtOnce = 1 << 15
 	// Outboxes stop waiting for keepers that have made no progress for this long. There may be too few of them.
@@ -157,7 +159,11 @@ func (r *Replicator) SpreadIndexes() {
 	if r.peak.on(r.now()) && r.now()-n.oldestSince < r.patience() && len(r.backlog) == 0 {
 		return
 	}
-	if r.now()-n.indexSentAt < sendIndexEvery && n.unnamed.Minus(n.indexSentTo).Len() <= ManyUnnamed {
+	every, enough := sendIndexEvery, ManyUnnamed
+	if r.backlog.Len() > manyUnsafe {
+		every, enough = sendBacklogIndexEvery, LeastWithheld
+	}
+	if r.now()-n.indexSentAt < every && n.unnamed.Minus(n.indexSentTo).Len() <= enough {
 		return
 	}
 	n.indexSentAt = r.now()

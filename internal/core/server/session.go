@@ -88,7 +88,11 @@ func (s *Server) onEcho(c *session, m *wire.Echo) {
 	if !c.Fenced { // it speaks of an earlier welcome
 		return
 	}
-	if fresh := s.roll.Echoed(c, m); fresh != nil {
+	switch fresh := s.roll.Echoed(c, m); {
+	case fresh == nil:
+	case s.air.hush.On() && s.writes.receipts.Owes(c): // it waits for the disk with the receipt, and so shares its turn on the air
+		s.send(c, fresh)
+	default:
 		s.sendNow(c, fresh)
 	}
 }
