@@ -43,12 +43,7 @@ func (p *Pacer) Airtime(l *Link, bytes int) time.Duration {
 }
 
 // Size is how many bytes to ask of a link at once.
-func (p *Pacer) Size(l *Link) int { return p.SizeOfSeveral(l, 1) }
-
-// SizeOfSeveral is Size for one request that stands for several.
-func (p *Pacer) SizeOfSeveral(l *Link, requests int) int {
-	return min(requests*p.sizeForSpeed(l), mostRequest-l.shrunk)
-}
+func (p *Pacer) Size(l *Link) int { return min(p.sizeForSpeed(l), mostRequest-l.shrunk) }
 
 // Cut notes that a connection has ended in a request. A chunk counts only when all of it has come, so a link whose
 // connections carry less than one request would bring nothing, however fast it is.

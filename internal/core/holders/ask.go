@@ -47,8 +47,7 @@ type Ask struct {
 	// Awaited is set if staff are waiting for a write that is behind any of these.
 	Awaited bool
 
-	ordered  stretch.Ranges // those of them whose authors are here, and will send any that the holder skips
-	answered bool
+	ordered stretch.Ranges // those of them whose authors are here, and will send any that the holder skips
 }
 
 // A need is an author's next writes, and the copies that start with them on holders that may be asked.
@@ -81,7 +80,7 @@ func (b *Books) Next(turn outboxes.Turn) *Ask {
 		}
 	}
 	for _, h := range b.holders {
-		if rivals := h.unseenRivals().Minus(b.filling); len(rivals) > 0 && b.mayAsk(h, nil, turn) && h.sending() == nil {
+		if rivals := h.unseenRivals().Minus(b.filling); len(rivals) > 0 && b.mayAsk(h, nil, turn) && h.ask == nil {
 			return b.start(h, &Ask{IDs: rivals})
 		}
 	}
@@ -90,42 +89,28 @@ func (b *Books) Next(turn outboxes.Turn) *Ask {
 
 func (b *Books) start(h *holder, ask *Ask) *Ask {
 	ask.From = h.session
-	h.asks = append(h.asks, ask)
+	h.ask = ask
 	b.asking.idle = false
 	return ask
 }
 
-// sending is the ask that a holder has yet to answer in full, or nil.
-func (h *holder) sending() *Ask {
-	if n := len(h.asks); n > 0 && !h.asks[n-1].answered {
-		return h.asks[n-1]
-	}
-	return nil
-}
-
-// underWay is the asks that can be counted on.
-func (h *holder) underWay() []*Ask {
-	if ask := h.sending(); ask != nil && ask.From.Stalled {
-		return h.asks[:len(h.asks)-1]
-	}
-	return h.asks
-}
+func (h *holder) answering() bool { return h.ask != nil && !h.ask.From.Stalled }
 
 // Asking reports whether any holder has been asked for writes that are not yet stamped.
 func (b *Books) Asking() bool { return b.asks() > 0 }
 
 func (b *Books) asks() (n int) {
 	for _, h := range b.holders {
-		n += len(h.underWay())
+		if h.answering() {
+			n++
+		}
 	}
 	return n
 }
 
 // asked reports whether some holder is sending writes of an author.
 func (b *Books) asked(author event.PhoneID) bool {
-	return slices.ContainsFunc(b.author(author).copies, func(c carried) bool {
-		return slices.ContainsFunc(c.by.underWay(), func(ask *Ask) bool { return len(ask.IDs.Of(author)) > 0 })
-	})
+	return slices.ContainsFunc(b.author(author).copies, func(c carried) bool { return c.by.answering() && len(c.by.ask.IDs.Of(author)) > 0 })
 }
 
 // needs lists what could be asked for now: those that suit the crew, and the others. Authors that staff are waiting
@@ -218,7 +203,7 @@ func (n need) source() *holder {
 	anyFast := slices.ContainsFunc(n.copies, func(c carried) bool { return !c.by.client.Slow() })
 	// The first holders are the ones that are chosen to keep the runs, which takes them some work.
 	for _, c := range slices.Backward(n.copies) {
-		if (!anyFast || !c.by.client.Slow()) && c.by.sending() == nil {
+		if (!anyFast || !c.by.client.Slow()) && c.by.ask == nil {
 			return c.by
 		}
 	}
@@ -236,7 +221,7 @@ func (b *Books) QuickerHolderHas(ask *Ask) bool {
 // inBulk counts the need's holders that are sending writes which nobody is waiting behind.
 func (n need) inBulk() (holders int) {
 	for _, c := range n.copies {
-		if ask := c.by.sending(); ask != nil && !ask.Awaited && !ask.From.Stalled {
+		if c.by.answering() && !c.by.ask.Awaited {
 			holders++
 		}
 	}

@@ -84,12 +84,6 @@ func (a *Ask) afterHoles(chains []stretch.Chain) (late stretch.Ranges) {
 	return late
 }
 
-// Answered notes that the last byte of an answer has come. Its holder can send the next while that is opened and stamped.
-func (b *Books) Answered(ask *Ask) {
-	ask.answered = true
-	b.asking.idle = false
-}
-
 // Delivered takes the result of Open.
 func (b *Books) Delivered(d Delivery) { b.asking.delivered = append(b.asking.delivered, d) }
 
@@ -129,10 +123,10 @@ func (b *Books) Tally() Tally { return b.tally }
 // A delivery from before a Reset is dropped, since the holder is asked again.
 func (b *Books) Take(d Delivery, take func(e event.Event, hasRival bool) Outcome) {
 	h := b.find(d.Ask.From.Client)
-	if h == nil || !slices.Contains(h.asks, d.Ask) {
+	if h == nil || h.ask != d.Ask {
 		return
 	}
-	h.asks = slices.DeleteFunc(h.asks, func(ask *Ask) bool { return ask == d.Ask })
+	h.ask = nil
 	var taken, declined stretch.Ranges
 	for _, e := range d.Events {
 		outcome := take(e, h.list.Rivals.Has(e.ID))

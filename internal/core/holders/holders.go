@@ -77,9 +77,9 @@ type holder struct {
 	waitUntil time.Duration // the site waits for it until then
 	retryAt   time.Duration // its last answer was of no use, and it is not asked before then
 
-	outdated   bool   // as of the last Review
-	hasWanted  bool   // at the last Review it had something to be asked for
-	asks       []*Ask // what it has been asked for of that, and is not yet stamped
+	outdated   bool // as of the last Review
+	hasWanted  bool // at the last Review it had something to be asked for
+	ask        *Ask // nil unless it has been asked for some of that
 	rivalsSeen stretch.Ranges
 	released   stretch.Ranges // what it has been told to drop since its last list
 }
@@ -142,8 +142,10 @@ func (b *Books) Reset(c *clients.Session) {
 		return
 	}
 	h.released = nil
-	h.asks = slices.DeleteFunc(h.asks, func(ask *Ask) bool { return ask.From == c })
-	b.asking.idle = false
+	if h.ask != nil && h.ask.From == c {
+		h.ask = nil
+		b.asking.idle = false
+	}
 }
 
 // RosterChanged has holders owe again the writes of any author whose revocation has been undone. Those were held for review,

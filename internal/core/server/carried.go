@@ -63,7 +63,6 @@ func (s *Server) askHolders() {
 	turn := s.outboxTurn()
 	for ask := s.writes.holders.Next(turn); ask != nil; ask = s.writes.holders.Next(turn) {
 		u := &upload{Upload: transfer.Upload{Work: bundlingTakes, Awaited: ask.Awaited}, session: ask.From, carried: ask}
-		u.Pauses = ask.IDs.Len() >= replication.LeastWithheld*len(ask.IDs) // holders of long ranges convert as they send
 		first, _ := s.startUpload(u, transfer.Outboxes)
 		s.sendNow(ask.From, &wire.AskCarried{Read: first, IDs: ask.IDs})
 	}
@@ -75,7 +74,6 @@ func (s *Server) openCarried(ask *holders.Ask, answer wire.Message) {
 	if !ok {
 		carried = &wire.Carried{}
 	}
-	s.writes.holders.Answered(ask)
 	keys := s.keysFor(ask.IDs)
 	start(s, func() holders.Delivery { return ask.Open(carried, keys) })
 }

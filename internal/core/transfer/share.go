@@ -120,7 +120,7 @@ func (s *Scheduler) goOn(now time.Duration, m *Medium, kind Kind, among func(*Pe
 		}
 		for _, u := range s.uploads {
 			if u.Kind == kind && u.Unasked() > 0 && able(u.Peer) {
-				return s.readMore(now, u, u.readSize(m))
+				return s.readMore(now, u, m.Size(u.Peer.link))
 			}
 		}
 		for _, d := range s.downloads {

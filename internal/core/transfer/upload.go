@@ -16,8 +16,6 @@ const (
 	firstAfterWork = 1200
 	// A second peer joins in an answer only if this many requests of it are left.
 	worthHelping = 4
-	// A peer that pauses is asked for so many requests' worth at once.
-	readsAhead = 6
 )
 
 // An Upload is one peer's part in sending an answer. The host sets the exported fields.
@@ -34,7 +32,6 @@ type Upload struct {
 	Replaceable bool          // another peer could be asked instead, so it is abandoned if this one stalls
 	Divisible   bool          // other peers may give the very same answer, and so send part of it
 	Awaited     bool          // somebody is waiting for it, so it goes before others of its kind, even if its peer is slow
-	Pauses      bool          // its peer often stops for other work, so it is asked for enough to keep its radio busy meanwhile
 	Work        time.Duration // how long its peer may take to make the answer; the channel is free meanwhile
 	Expected    int           // about how many bytes the answer has, or zero if that is not known
 	Helps       *Upload       // the one whose answer it is to send part of, or nil
@@ -86,14 +83,6 @@ func (s *Scheduler) Upload(now time.Duration, u *Upload) (wire.Read, time.Durati
 		r.work = u.Work
 	}
 	return r.read.message(), r.Airtime()
-}
-
-// readSize is how many bytes of an upload to ask for at once.
-func (u *Upload) readSize(m *Medium) int {
-	if link := u.Peer.link; u.Pauses && link.Measured() && !m.Slow(link) {
-		return m.SizeOfSeveral(link, readsAhead)
-	}
-	return m.Size(u.Peer.link)
 }
 
 // readMore asks for about so many more bytes of an upload that has some left to ask for, and returns their airtime.
