@@ -109,13 +109,20 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 		if level == run.Sliced {
 			return c.sliceFor(w, need, coming)
 		}
-		ceiling := 2 * need.Len()
+		ceiling := 4 * need.Len()
 		if c.cut[w.page] != nil {
+			ceiling += 2
+		}
+		if w.stage != Tail {
 			ceiling++
 		}
 		h := c.best(w.holders, ceiling, func(h *Holder) int {
-			gain := 2 * h.offer(need, level).Len()
+			gain := 4 * h.offer(need, level).Len()
 			if gain > 0 && h == c.cut[w.page] {
+				gain += 2
+			}
+			// Loose runs take more bytes than their page, and cannot be cut down to their essentials.
+			if gain > 0 && w.stage != Tail && h.Holdings.Paged.Overlaps(w.page) {
 				gain++
 			}
 			return gain
@@ -126,7 +133,8 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 		if len(coming) > 0 {
 			return Piece{}, false
 		}
-		if streaming && !slices.Contains(c.streaming, h) {
+		pageMayTurnUp := !c.settled && !h.Holdings.Paged.Overlaps(w.page)
+		if pageMayTurnUp || streaming && !slices.Contains(c.streaming, h) {
 			return Piece{}, true
 		}
 		return Piece{Holder: h, Spans: h.offer(need, level), Level: level}, true

@@ -140,6 +140,12 @@ func TestOrderOfARebuild(t *testing.T) {
 		"the tail, then essentials, then the rest, newest first": {
 			holders: []*Holder{holding(1, 16, page), holding(17, 20, run.Whole)}, want: "[1:17-20/7 0:9-16/3 0:1-8/3 0:9-16/7 0:1-8/7]",
 		},
+		"a page, and not the loose runs that it was made of": {
+			holders: []*Holder{holding(1, 8, run.Whole), holding(1, 8, page)}, want: "[1:1-8/3 1:1-8/7]",
+		},
+		"no loose runs of a coded page before most have reported": {
+			holders: []*Holder{holding(1, 8, run.Whole), coded(1, 8, 1)}, early: true, want: "[]",
+		},
 		"a sole copy first, and a slow phone only for that": {
 			holders: []*Holder{slow(holding(1, 16, page)), holding(9, 16, page)}, want: "[0:1-8/3 1:9-16/3 1:9-16/7 0:1-8/7]",
 		},
