@@ -208,7 +208,7 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 // take makes the sections of a snapshot of the charts that are in use now.
 func (p Press) take(from Source) ([]*Snapshot, error) {
 	covers := p.plan.Covers()
-	taken := []*Snapshot{{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}}
+	var charts []candidate
 	for _, entity := range from.InUse {
 		spellings, err := from.Kin(entity)
 		if err != nil {
@@ -217,13 +217,18 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 		if len(spellings) > 1 {
 			continue // a reader that has not met the other spellings would not know to read them
 		}
-		entries, ok, err := needed(entity, covers, from)
+		entries, last, ok, err := needed(entity, covers, from)
 		if err != nil {
 			return nil, err
 		}
 		if ok {
-			taken = addToSections(taken, entity, entries)
+			charts = append(charts, candidate{entity, entries, last})
 		}
+	}
+	taken := []*Snapshot{{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}}
+	pages := p.plan.extent.Pages()
+	for _, chart := range withFewQuiet(charts, pages[max(0, len(pages)-VolumePages-1)].First()) {
+		taken = addToSections(taken, chart.entity, chart.entries)
 	}
 	return taken, nil
 }
@@ -231,11 +236,10 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 // needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if
 // an essential one has no body, if the chart is not in order of position, or if they are too many for a snapshot.
 // It fails too if the chart has no covered entry, which the volumes will show, or has been forgotten.
-func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, ok bool, err error) {
+func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, last event.Position, ok bool, err error) {
 	ok = true
 	bodies := 0
 	covered := false
-	var last event.Position
 	var lastStamped int64
 	_, err = from.Read(entity, func(history []event.Entry) []event.Entry {
 		for _, e := range history {
@@ -254,5 +258,5 @@ func needed(entity event.Entity, covers event.Spans, from Source) (entries []eve
 		}
 		return history[:0]
 	})
-	return entries, ok && covered && lastStamped > from.Now-forgottenAfter, err
+	return entries, last, ok && covered && lastStamped > from.Now-forgottenAfter, err
 }

@@ -1,0 +1,38 @@
+package directory
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// Every chart in use waits for the whole snapshot. Charts that nobody has closed can outnumber those that staff are
+// working on, so the quiet ones get only a bounded part of it.
+const (
+	// Quiet charts may add one entry for each so many of the other charts' entries.
+	activePerQuiet = 8
+	// They may always add this many, which is enough for a hundred patients.
+	leastQuiet = 4096
+)
+
+// A candidate is a chart that could go in a snapshot.
+type candidate struct {
+	entity  event.Entity
+	entries []event.Entry  // those that the snapshot would have
+	last    event.Position // of its newest entry of any kind
+}
+
+// withFewQuiet gives the charts that have been written on since a position, and as many of the others as there is room
+// for. The most recently written come first. It reuses the slice.
+func withFewQuiet(charts []candidate, since event.Position) []candidate {
+	slices.SortStableFunc(charts, func(a, b candidate) int { return b.last.Compare(a.last) })
+	var active, quiet int
+	for i, chart := range charts {
+		if !chart.last.Before(since) {
+			active += len(chart.entries)
+		} else if quiet += len(chart.entries); quiet > max(active/activePerQuiet, leastQuiet) {
+			return charts[:i]
+		}
+	}
+	return charts
+}
