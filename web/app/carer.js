@@ -28,6 +28,21 @@ export function showCarer({ user, has_carers }) {
   carerButton.hidden = !mayRead();
 }
 
+/** Tells users apart. Somebody who only types a carer's name is not that carer signed in. */
+let userKey = "";
+
+/** @type {(userKey: string) => void} */
+let onUser = () => {};
+
+/**
+ * Tells a form who is using the phone, now and at each change. It replaces the last form that asked.
+ * @param {(userKey: string) => void} listener
+ */
+export function followUser(listener) {
+  onUser = listener;
+  onUser(userKey);
+}
+
 /** @param {string} carer */
 const remember = (carer) => change({ carer, carers: [...new Set([carer, ...settings().carers])].slice(0, remembered) });
 
@@ -35,6 +50,7 @@ const remember = (carer) => change({ carer, carers: [...new Set([carer, ...setti
 export async function noteCarer() {
   const status = await call("status");
   remember(status.user.name);
+  onUser((userKey = JSON.stringify(status.user)));
   showCarer(status);
   steady();
 }
@@ -42,6 +58,7 @@ export async function noteCarer() {
 /** Follows the start of the app, and each lock. Only a site that lists no carers keeps the last name. */
 export async function resetCarer() {
   if (hasCarers()) change({ carer: "" });
+  onUser((userKey = JSON.stringify({ name: settings().carer, signed_in: false })));
   await call("useWithoutPin", settings().carer);
 }
 
@@ -52,6 +69,7 @@ function typeName() {
   /** @param {string} carer */
   const choose = (carer) => {
     remember(carer);
+    userKey = JSON.stringify({ name: carer, signed_in: false });
     fill(carerButton, carer);
     void call("useWithoutPin", carer);
     dialog.close();

@@ -6,7 +6,9 @@ let known = { role: "carer", has_carers: false };
 
 /** @param {Status} status */
 export function followRole(status) {
+  const couldRead = mayRead();
   known = status;
+  if (couldRead && !mayRead()) for (const dialog of document.querySelectorAll("dialog")) dialog.close(); // such as an open note
 }
 
 export const mayWrite = () => known.role === "carer";

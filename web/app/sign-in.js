@@ -45,7 +45,7 @@ export async function signIn(pinOptional) {
   async function onsubmit(event) {
     event.preventDefault();
     submit.disabled = true;
-    const right = await tryPin(name.value, pin.value, notice);
+    const right = await tryPin(await call("findCarer", name.value), pin.value, notice);
     submit.disabled = false;
     pin.value = "";
     if (right) dialog.close("done");

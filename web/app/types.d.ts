@@ -371,6 +371,8 @@ export interface Calls {
   join(link: string): void;
   status(): Status;
   carers(): string[];
+  /** The roster's spelling of a name, if one carer fits it. */
+  findCarer(typed: string): string;
   /** Whether the PIN was that carer's. */
   signIn(carer: { name: string; pin: string }): boolean;
   useWithoutPin(name: string): void;

@@ -26,7 +26,11 @@ var errNoSuchNote = errors.New("that note is not on the open chart")
 func (a *App) logReading(method string, argument []byte) {
 	key := func() string { return gjson.GetBytes(argument, "key").Str }
 	log := func(action access.Action, chart event.Entity, detail string) {
-		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogReading(now, action, chart, detail) })
+		a.host.Do(func(p *phone.Phone, now clock.Now) {
+			if action != access.ReadList || p.User().Name != "" { // the board is drawn behind the lock, before anybody is there
+				p.LogReading(now, action, chart, detail)
+			}
+		})
 	}
 	switch method {
 	case "chart", "flowsheet":
@@ -35,7 +39,9 @@ func (a *App) logReading(method string, argument []byte) {
 		log(access.OpenedChart, unit(key()), "")
 	case "paper":
 		log(access.PrintedChart, patient(gjson.ParseBytes(argument).Str), "")
-	case "board", "boardTop", "units", "inbox", "find", "handover", "due", "overview":
+	case "board", "boardTop":
+		log(access.ReadList, event.Entity{}, "board")
+	case "units", "inbox", "find", "handover", "due", "overview":
 		log(access.ReadList, event.Entity{}, method)
 	case "refer":
 		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogAccess(now, access.Exported, patient(key()), "referral") })

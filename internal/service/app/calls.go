@@ -77,6 +77,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.due))
 	case "carers":
 		return json.Marshal(a.carers())
+	case "findCarer":
+		return call(argument, sure(a.findCarer))
 	case "signIn":
 		return call(argument, sure(a.signIn))
 	case "useWithoutPin":

@@ -3,6 +3,7 @@ package app
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
@@ -40,6 +41,17 @@ func (a *App) checkRole(method string) error {
 func (a *App) carers() (names []string) {
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { names = p.Roster().CarerNames() })
 	return names
+}
+
+// findCarer gives the roster's spelling of a name that was typed without its accents, or with variant letters. It gives
+// the name back unchanged unless exactly one carer fits.
+func (a *App) findCarer(typed string) string {
+	plain := func(name string) string { return roster.CarerKey(words.Fold(name)) }
+	wanted := plain(typed)
+	if fitting := slices.DeleteFunc(a.carers(), func(name string) bool { return plain(name) != wanted }); len(fitting) == 1 {
+		return fitting[0]
+	}
+	return typed
 }
 
 type credentials struct{ Name, PIN string }

@@ -1,7 +1,7 @@
 // Writing and opening a restricted note. The engine encrypts it, decides who needs a reason, and logs each opening.
 import { fill, h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
-import { carer } from "../carer.js";
+import { carer, followUser } from "../carer.js";
 import { call } from "../engine.js";
 import { button, showDialog } from "../parts.js";
 import { reason } from "../words.js";
@@ -42,6 +42,20 @@ function carerPicker(chosen) {
   return h("section", {}, h("h2", {}, t("roles.who_may_open")), h("label", {}, t("roles.find_carer"), search), list);
 }
 
+/** The note's field. A lock or a change of carer takes its text off the screen, until whoever typed it is back. */
+function privateText() {
+  const label = prose("text", t("chart.note"), { required: true, rows: 6 });
+  /** @type {Map<string, Element>} */
+  const fields = new Map();
+  const blank = /** @type {Element} */ (label.lastElementChild).cloneNode();
+  followUser((userKey) => {
+    const own = fields.get(userKey) ?? /** @type {Element} */ (blank.cloneNode());
+    fields.set(userKey, own);
+    label.lastElementChild?.replaceWith(own);
+  });
+  return label;
+}
+
 /** @param {Chart} chart */
 export function restrictedNoteForm(chart) {
   /** @type {Set<string>} */
@@ -49,11 +63,7 @@ export function restrictedNoteForm(chart) {
   return chartForm(chart, {
     title: t("roles.restricted_note"),
     kind: "restricted_note",
-    fields: [
-      h("p", {}, t("roles.restricted_why")),
-      prose("text", t("chart.note"), { required: true, rows: 6 }),
-      carerPicker(chosen),
-    ],
+    fields: [h("p", {}, t("roles.restricted_why")), privateText(), carerPicker(chosen)],
     prepare: (body) => ({ body: { ...body, search: undefined, for: [...chosen] } }),
   });
 }
