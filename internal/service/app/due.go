@@ -22,8 +22,8 @@ type DueQuery struct {
 
 // A DueList is what needs doing for the patients on the board, the most overdue first.
 type DueList struct {
-	Rows []DueRow `json:"rows"`
-	More int      `json:"more"`
+	Rows []*DueRow `json:"rows"`
+	More int       `json:"more"`
 	// Counts is how many tasks of each kind there are, whichever kind was asked for.
 	Counts map[string]int `json:"counts"`
 }
@@ -44,7 +44,7 @@ type Bedside struct {
 }
 
 func (a *App) due(q DueQuery) DueList {
-	list := DueList{Rows: []DueRow{}, Counts: map[string]int{}}
+	list := DueList{Rows: []*DueRow{}, Counts: map[string]int{}}
 	horizon := a.siteNow() + lookAhead.Milliseconds()
 	for _, s := range a.wardBoard() {
 		s.Brief = s.Doubted(a.doubtOfDoses(s.Chains))
@@ -54,19 +54,19 @@ func (a *App) due(q DueQuery) DueList {
 			}
 			list.Counts[task.Kind]++
 			if q.Kind == "" || q.Kind == task.Kind {
-				list.Rows = append(list.Rows, DueRow{task, Bedside{s.Key, s.Name, s.Alias, s.Triage, s.Whereabouts}})
+				list.Rows = append(list.Rows, &DueRow{task, Bedside{s.Key, s.Name, s.Alias, s.Triage, s.Whereabouts}})
 			}
 		}
 	}
 	// A tourniquet that is minutes late costs a limb, so it never waits behind routine care that is days late.
-	afterTourniquets := func(row DueRow) int {
+	afterTourniquets := func(row *DueRow) int {
 		if row.Kind == tasks.Tourniquet {
 			return 0
 		}
 		return 1
 	}
-	slices.SortStableFunc(list.Rows, func(x, y DueRow) int {
-		return cmp.Or(afterTourniquets(x)-afterTourniquets(y), tasks.SoonestFirst(x.Task, y.Task))
+	slices.SortStableFunc(list.Rows, func(x, y *DueRow) int { // of two that are due together, the more urgent patient's stays first
+		return cmp.Or(afterTourniquets(x)-afterTourniquets(y), cmp.Compare(x.Due, y.Due))
 	})
 	list.More = max(len(list.Rows)-max(q.Rows, 0), 0)
 	list.Rows = record.Head(list.Rows, max(q.Rows, 0))

@@ -4,6 +4,7 @@
 //   PATIENCE_MS=900000 node --max-old-space-size=8000 web/test/speed/ward.js events.jsonl
 import { open } from "node:fs/promises";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
 import { Site } from "../site.js";
 import { commandLinePhone, load } from "../ward.js";
@@ -23,6 +24,7 @@ await load(site, writer, lines);
 const phone = await Phone.enrol(site, { name: "browser", carer: "Amina", ward });
 const { page } = phone;
 await caughtUp(phone);
+await sleep(30_000); // for the server to finish handing out the history
 console.log(`${lines.length} events; ${await page.locator("h2").first().innerText()}`);
 
 const slowing = await slow(page);
@@ -33,19 +35,22 @@ for (const tag of ["en", "ar"]) {
   /** @param {number} row */
   const openChart = async (row) => {
     await phone.press(say("tabs.ward"));
-    await page.locator("button.row:not(.task)").nth(row).click();
+    await page
+      .locator("button.row:not(.task)")
+      .nth(row % 8)
+      .click();
   };
-  await measure(`${tag}: what needs doing`, 15, async () => {
+  await measure(`${tag}: what needs doing`, 10, async () => {
     await phone.press(say("tabs.find"));
     await page.locator("#screen input").waitFor();
     return tap("tabs.due", ".row.task");
   });
   console.log((await page.locator(".filters button").allInnerTexts()).join(", "));
-  await measure(`${tag}: the referral's paper`, 15, async (run) => {
+  await measure(`${tag}: the referral's paper`, 10, async (run) => {
     await openChart(run);
     return tap("chart.summary", ".paper");
   });
-  await measure(`${tag}: the referral's file`, 15, async (run) => {
+  await measure(`${tag}: the referral's file`, 10, async (run) => {
     await openChart(run);
     await phone.press(say("chart.summary"));
     return tap("referral.send", ".referral-code");
