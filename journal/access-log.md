@@ -34,3 +34,8 @@ These compare one copy with one copy. The log has six plain copies and the histo
 
 The server at first served the log only every 2 s, and a pocketed phone connects for about a quarter of a second. With six such phones, an entry stayed unsafe for up to twelve sync periods.
 Now a phone's arrival, or any of its messages about the log, starts a round at once, and its own round waits until it has handed over its entries.
+
+## Retirements
+
+Counting copies only once a minute saved the loop work, and lost data: six phones retired together and erased a block before the server noticed. A retirement now waits for the log, and any
+change to the roster has the copies counted again.

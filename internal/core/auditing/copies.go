@@ -39,10 +39,11 @@ type peer struct {
 
 // A link is what is known of one connection.
 type link struct {
-	full    bool
-	sending bool        // it has not answered the last segments
-	asked   event.Spans // what it has been asked for, and has not answered
-	askedAt time.Duration
+	reported bool // it has said what it holds
+	full     bool
+	sending  bool        // it has not answered the last segments
+	asked    event.Spans // what it has been asked for, and has not answered
+	askedAt  time.Duration
 
 	waiting  bool        // it has had entries of its own, and may not send more yet
 	maySend  bool        // it has been asked for them
@@ -56,7 +57,7 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 	l.tendAt = l.restUntil
 	switch m := message.(type) {
 	case *wire.LogHeld:
-		p.held = m.Held
+		p.held, k.reported = m.Held, true
 		k.full, k.sending = k.full || m.Full, false
 		k.waiting = k.waiting || m.Waiting && !k.maySend
 	case *wire.LogSegments:
@@ -79,10 +80,13 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 	return nil
 }
 
-// Fenced notes a client's first report in a term. Unless a LogHeld follows, it holds nothing.
-func (l *Log) Fenced(h *clients.Client) {
-	p := l.peers.Of(h)
-	p.held, p.useless = nil, nil
+// Fenced notes a client's first report in a term. Unless a LogHeld came first, it holds nothing.
+func (l *Log) Fenced(c *clients.Session) {
+	p := l.peers.Of(c.Client)
+	p.useless = nil
+	if !l.links.Of(c).reported {
+		p.held = nil
+	}
 	l.tendAt = l.restUntil
 }
 
@@ -213,7 +217,7 @@ func (l *Log) phonesFull() bool {
 	for c := range l.clients.Online {
 		if l.links.Of(c).full {
 			full++
-		} else {
+		} else if c.Client.Keeps() {
 			withRoom++
 		}
 	}

@@ -8,7 +8,8 @@
 //  1. Nothing is sent while a rebuild needs the air, and no chart or write ever waits for the log.
 //  2. A phone drops an entry of its own only once three phones hold it in a segment, or all of a smaller site's do, or the
 //     phones have no room for it.
-//  3. No message deletes anything. Every segment stays on its phones for as long as they are enrolled.
+//  3. No message deletes anything. Every segment stays on its phones for as long as they are enrolled, and a retiring phone
+//     waits until others have its segments.
 //  4. An entry from a phone bears that phone's number, whatever the phone says.
 package auditing
 

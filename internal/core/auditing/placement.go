@@ -109,3 +109,17 @@ func (l *Log) ranked(phones []*clients.Client, block event.Spans) []candidate {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.has, a.has), cmp.Compare(a.lot, b.lot)) })
 	return candidates
 }
+
+// RosterChanged has the copies counted again, since a phone may have been retired, revoked or written off.
+func (l *Log) RosterChanged() { l.recountAt, l.tendAt = 0, l.restUntil }
+
+// Needs reports whether a retiring phone must stay, because some entries that it holds or has sent are not yet on three
+// phones that are staying. It need not wait for phones that have no room.
+func (l *Log) Needs(c *clients.Session) bool {
+	entries := l.heldBy(c.Client).Union(l.links.Of(c).numbered)
+	if len(entries) == 0 || l.phonesFull() {
+		return false
+	}
+	staying, _ := l.clients.Answered(l.clients.Counts)
+	return staying > 0 && !covers(l.onPhones(min(event.SafeCopies, staying), entries), entries)
+}

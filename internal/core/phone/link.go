@@ -234,11 +234,11 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.syncing = false
 	l.reportDue = true
 	p.passOnRoster()
-	p.reportCarried() // ahead of the report, on which the phone may be taken as heard
-	p.report(now)
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
+	p.reportCarried() // ahead of the report, on which the phone may be taken as heard
+	p.report(now)
 	return nil
 }
 

@@ -201,3 +201,26 @@ func TestPhonesThatConnectOnlyForAMomentHandOverKeepAndReturnTheAccessLog(t *tes
 		t.Errorf("%d entries have come back", len(s.logged()))
 	}
 }
+
+func TestTheAccessLogOutlivesTheRetirementOfEveryPhoneThatHeldIt(t *testing.T) {
+	names := strings.Fields("a b c d e f")
+	s, leavers := withRoles(t, names)
+	s.allergy(leavers[0])
+	s.openCharts(leavers[0], 0, 5)
+	s.run(10 * time.Second)
+	newcomers := s.join("w", "x", "y", "z")
+	for _, name := range names {
+		check(t, s.server.Retire(name))
+	}
+	for waited := 0; s.server.Roster().Phones() > len(newcomers); waited++ {
+		if s.run(100 * time.Millisecond); waited == 300 {
+			t.Fatalf("they have not all retired; pending: %q", s.server.Status().Pending)
+		}
+	}
+	s.replace()
+	s.wake(newcomers...)
+	s.run(20 * time.Second)
+	if len(s.logged()) != 5 {
+		t.Errorf("%d of 5 entries have come back", len(s.logged()))
+	}
+}

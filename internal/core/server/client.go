@@ -138,7 +138,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.terms.Durable = true
 	c.Fenced = true
 	h.Counted = true
-	s.accessLog.Fenced(h)
+	s.accessLog.Fenced(c)
 	s.noteRosterHeld(c, c.RosterSent)
 	var stamped event.Spans
 	if plausible(m.Stamped) {

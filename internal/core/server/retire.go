@@ -26,6 +26,9 @@ func (s *Server) releaseLeavers() {
 		if pending, _ := s.Unsettled(); len(pending) > 0 && !s.roster.Closed() {
 			return
 		}
+		if !s.roster.Closed() && s.accessLog.Needs(c) {
+			continue
+		}
 		if s.roster.Closed() && s.awaitsSnapshot(h) {
 			continue
 		}
