@@ -62,6 +62,7 @@ every outage's writes out of position order for ever.
 
 With `phones.native` at `none`, two runs of *after* settled in 25.2 and 24.8 s, had the charts at 9.9 and 11.0, and stamped in 2.8 and 2.3. With the large snapshot, two others gave 25.6 and 25.5, and charts at 12.0 and 11.6.
 0.6.0, in turn with those, gave 24.6 and 24.9, charts at 10.9 and 10.8, and stamps in 3.0 and 3.2. Slow phones' own outboxes take 1.5 s of that air, and no ordering removes it.
+With every change, one loaded run had a snapshot of 0.67 MB and kept the air busy for 23.6 s, against 23.4 and 23.6 for 0.6.0. So it settles level with 0.6.0, and no sooner.
 
 | Seconds, seeds 9214 and 9215; 0.6.0, then now | Settled | Charts in use | To stamped, p99 |
 | --- | --- | --- | --- |
