@@ -22,4 +22,7 @@ A phone's signature is not tied to its site. The roster could prove that, but a 
 
 ## What the tests found
 
+We first took one wristband and one name for one person. A trial gave a child of five the age and blood group of a namesake of sixty. Only a shared record joins two charts now.
+We also wrapped vital signs, so a child in shock arrived with no flag; and a second file could only add, so a tourniquet that had come off stayed open.
+
 Sending a patient back doubled an allergy that was written in a registration, and put the triage under To sort, since it was dated before the first site's discharge.

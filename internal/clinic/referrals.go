@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/phrase"
 )
@@ -26,6 +27,8 @@ func describeReceived(r *record.Record) phrase.Phrase {
 		switch reason.Str {
 		case "unsorted":
 			parts = append(parts, phrase.Say("referral.lacksUnsorted"))
+		case "restricted":
+			parts = append(parts, phrase.Say("referral.lacksRestricted"))
 		case "attachments":
 			parts = append(parts, phrase.Say("referral.lacksAttachments"))
 		default:
@@ -38,4 +41,31 @@ func describeReceived(r *record.Record) phrase.Phrase {
 func describeLetter(r *record.Record) phrase.Phrase {
 	return phrase.Join(phrase.Semicolon, r.Field("reason"), phrase.Label("referral.transport", r.Field("transport")),
 		phrase.Label("referral.contact", r.Field("contact")), phrase.Label("referral.contactThere", r.Field("contact_there")))
+}
+
+// endedBySender raises what still stands here, though a later referral says that its sender has stopped or corrected it.
+// The patient is now in this site's care, so its own staff decide.
+func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
+	endings := map[string]*record.Record{}
+	for _, r := range h.Of(record.KindReferred) {
+		if original := r.Field(record.FieldEnds); original != "" {
+			endings[original] = r
+		}
+	}
+	if len(endings) == 0 {
+		return
+	}
+	raise := func(r, ending *record.Record) {
+		if ending != nil && ending != r && r.Stands() {
+			in.Raise(record.AlertReferral, phrase.Say("alert.endedBySender"), record.History{r, ending}, Describe)
+		}
+	}
+	for _, r := range h {
+		if ending := endings[record.Original(r.Origin())]; ending != nil && ending.Field("kind") == record.KindCorrection {
+			raise(r, ending)
+		}
+	}
+	for _, order := range list.OpenOrders() {
+		raise(order, endings[order.Field("continues")])
+	}
 }

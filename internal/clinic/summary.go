@@ -181,6 +181,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	restartsInDoubt(in, k, p)
 	lateArrivals(in, k, p.History, list)
 	list.Raise(in)
+	endedBySender(in, p.History, list)
 	_, err := blood.Review(in, k, p.History, p.Keys)
 	in.RaiseTooLarge()
 	sum.Alerts, sum.MoreAlerts = in.Worded()
@@ -204,7 +205,7 @@ func (p person) stayEnds() func(*record.Record) *record.Record {
 func (sum Summary) Tasks() []tasks.Task {
 	all := append(append([]tasks.Task{}, sum.Open.Recorded...), tasks.Doses(sum.Brief)...)
 	if sum.Discharged == "" && len(sum.Stays) > 0 {
-		all = append(all, sum.Open.NextObservations(sum.Triage.Category, sum.Stays[len(sum.Stays)-1].Arrived)...)
+		all = append(all, sum.Open.NextObservations(sum.Triage.Category, sum.Flag, sum.Stays[len(sum.Stays)-1].Arrived)...)
 	}
 	slices.SortFunc(all, tasks.SoonestFirst)
 	return all

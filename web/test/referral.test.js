@@ -156,4 +156,6 @@ test("with no server at either site, one app refers and another takes in, in Ara
     .getByText(/Last given/)
     .waitFor();
   assert.equal(await receiver.page.locator(".offer").count(), 0);
+  await receiver.press("Summary");
+  await receiver.page.locator(".paper").getByText("fasciotomy (recorded at Ridgeback)").waitFor();
 });

@@ -35,6 +35,7 @@ const (
 	AlertStay      = "stay"
 	AlertPlanned   = "planned"
 	AlertLost      = "lost"
+	AlertReferral  = "referral"
 	AlertUnfiled   = "unfiled"
 )
 

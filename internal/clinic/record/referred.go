@@ -2,6 +2,7 @@ package record
 
 import (
 	"slices"
+	"strings"
 
 	"lifeboat/internal/model/event"
 )
@@ -10,6 +11,7 @@ import (
 const (
 	FieldOrigin     = "referred_record" // names the original, in the same way at every site
 	FieldOriginSite = "referred_from"
+	FieldEnds       = "ends" // names the original that the sender has stopped, closed or corrected by this record
 )
 
 // Origin names the record at another site that this one is a copy of. It is empty for the site's own records.
@@ -41,4 +43,12 @@ func (h History) markRepeats(struck map[event.ID]bool) {
 			met[origin] = true
 		}
 	}
+}
+
+// Original gives the record that an origin names. One record can bring several facts, whose origins differ by a suffix.
+func Original(origin string) string {
+	if suffix := strings.IndexAny(origin, "/@"); suffix >= 0 {
+		return origin[:suffix]
+	}
+	return origin
 }

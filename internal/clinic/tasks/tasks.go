@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -34,6 +35,9 @@ var dueAfter = map[string]time.Duration{Tourniquet: 2 * time.Hour, Packs: 24 * t
 
 // observeEvery is how often vital signs are due in each triage category, if the last set gave no interval.
 var observeEvery = map[string]time.Duration{"red": time.Hour, "yellow": 4 * time.Hour}
+
+// observeFlaggedEvery is the longest interval at each level of an early warning flag, whatever was given.
+var observeFlaggedEvery = map[earlywarning.Level]time.Duration{earlywarning.High: 15 * time.Minute, earlywarning.Medium: time.Hour}
 
 const observeOthersEvery = 12 * time.Hour
 
@@ -76,19 +80,18 @@ func Fold(stay record.History) (open Open) {
 		case r.Kind == record.KindSurgery:
 			open.Recorded = append(open.Recorded, afterOperation(r)...)
 		case r.Kind == record.KindTask && r.Field("done") != "":
-			done[closing{kindOf(r), r.Ref("done")}] = true
+			done[closing{KindOf(r), r.Ref("done")}] = true
 		case r.Kind == record.KindTask:
-			open.Recorded = append(open.Recorded, newTask(r, kindOf(r), r.Field("text"), r.CareTime(), "due"))
+			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), r.CareTime(), "due"))
 		}
 	}
 	open.Recorded = slices.DeleteFunc(open.Recorded, func(t Task) bool { return done[closing{t.Kind, t.Record}] })
 	return open
 }
 
-// Observe takes in one more set of vital signs, in any order. A weight alone is not a set.
+// Observe takes in one more set of vital signs, in any order. Only one with a sign of circulation or breathing counts.
 func (o *Open) Observe(r *record.Record) {
-	isSign := func(m record.Measure) bool { return m.Fields[0] != "weight" && m.In(r) != "" }
-	if r.CareTime() < o.Observed || !slices.ContainsFunc(record.Measures, isSign) {
+	if r.CareTime() < o.Observed || r.Field("pulse", "systolic", "resp", "spo2") == "" {
 		return
 	}
 	o.Observed, o.Every = r.CareTime(), 0
@@ -97,8 +100,8 @@ func (o *Open) Observe(r *record.Record) {
 	}
 }
 
-// kindOf gives the kind of task that a record opens or closes.
-func kindOf(r *record.Record) string {
+// KindOf gives the kind of task that a record opens or closes.
+func KindOf(r *record.Record) string {
 	if kind := event.PlainName(r.Field("task")); dueAfter[kind] != 0 {
 		return kind
 	}
@@ -128,12 +131,15 @@ func afterOperation(r *record.Record) (left []Task) {
 
 // NextObservations gives the next set of vital signs, for a patient in care. There is none for the triage category of
 // the dead, unless somebody has asked for one.
-func (o Open) NextObservations(category string, arrived int64) []Task {
+func (o Open) NextObservations(category string, flag *earlywarning.Score, arrived int64) []Task {
 	if category == "black" && o.Every == 0 {
 		return nil
 	}
 	every := cmp.Or(o.Every, observeEvery[category], observeOthersEvery)
-	return []Task{{Kind: Observations, Due: cmp.Or(o.Observed, arrived) + every.Milliseconds(), Since: o.Observed, ByDefault: o.Every == 0}}
+	if flag != nil {
+		every = min(every, observeFlaggedEvery[flag.Level])
+	}
+	return []Task{{Kind: Observations, Due: cmp.Or(o.Observed, arrived) + every.Milliseconds(), Since: o.Observed, ByDefault: every != o.Every}}
 }
 
 // Doses gives the next dose of each order.
@@ -152,9 +158,9 @@ func SoonestFirst(a, b Task) int {
 // Describe puts a record that opens or closes a task in one line.
 func Describe(r *record.Record) phrase.Phrase {
 	if r.Field("done") != "" {
-		return phrase.Join(phrase.Colon, phrase.Label("task.done", kindOf(r)), r.Field("text"))
+		return phrase.Join(phrase.Colon, phrase.Label("task.done", KindOf(r)), r.Field("text"))
 	}
 	due, given := r.Moment("due")
 	details := phrase.Join(phrase.Comma, r.Field("text"), phrase.When(given, phrase.Label("task.due", r.Zoned(due))))
-	return phrase.Join(phrase.Colon, phrase.Label("task.open", kindOf(r)), details)
+	return phrase.Join(phrase.Colon, phrase.Label("task.open", KindOf(r)), details)
 }

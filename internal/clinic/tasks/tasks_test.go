@@ -49,9 +49,9 @@ func TestObservationsGoByTheIntervalGivenOrElseByTriage(t *testing.T) {
 	w.write("triage", `{"category":"red"}`)
 	w.expect("observations 1h?")
 	w.Now = w.Now.Add(2 * time.Hour)
-	w.write("vitals", `{"weight":70}`)
+	w.write("vitals", `{"weight":70,"pain":3}`)
 	w.expect("observations 1h?")
-	set := w.write("vitals", `{"pulse":120,"repeat_min":30}`)
+	set := w.write("vitals", `{"pulse":80,"repeat_min":30}`)
 	w.write("vitals", `{"pulse":90,"at":%d}`, w.arrived.UnixMilli()) // from paper
 	w.expect("observations 2.5h")
 	w.write("correction", `{"target":"%s"}`, set)
@@ -83,4 +83,12 @@ func TestATourniquetCountsFromWhenItWentOnAndLeavesWithThePatient(t *testing.T) 
 	w.expect("dose 0h, tourniquet 0.5h?, other 5h, observations 12h?")
 	w.write("discharge", `{"outcome":"transferred"}`)
 	w.expect("tourniquet 0.5h?, other 5h")
+}
+
+func TestAFlaggedPatientIsSoonDueWhateverTheirTriage(t *testing.T) {
+	w := newWard(t)
+	w.write("triage", `{"category":"green"}`)
+	w.Now = w.arrived.Add(45 * time.Minute)
+	w.write("vitals", `{"systolic":60,"diastolic":40,"gcs":6,"pulse":140,"repeat_min":720}`)
+	w.expect("observations 1h?")
 }

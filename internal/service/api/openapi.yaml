@@ -1557,7 +1557,7 @@ components:
             fingerprint: { type: string, description: "Of the site's key if certified, and otherwise of the phone's." }
             certified: { type: boolean, description: A server of the sending site signed it. }
             complete: { type: boolean }
-            lacks: { type: array, items: { type: string, enum: [records, unsorted, attachments] } }
+            lacks: { type: array, items: { type: string, enum: [records, unsorted, restricted, attachments] } }
             orders: { type: array, description: The orders that were open at the sender., items: { type: object, additionalProperties: true } }
     Admission:
       type: object

@@ -61,9 +61,13 @@ func (a *App) paper(key string) Paper {
 		paper.Discharge = &dated(discharge)[0]
 		paper.Orders = append(paper.Orders, a.openAtDischarge(*patient, discharge.ID)...)
 	}
-	paper.Operations = dated(inOrderOfCare(patient.Surgeries)...)
-	paper.Blood = dated(inOrderOfCare(patient.Transfusions)...)
-	notes := inOrderOfCare(patient.LastStay.Records.Of(record.KindNote))
+	referred := map[string][]*record.Record{} // the care at the sites that the patient came from, by kind
+	for _, r := range patient.LastStay.Records.Of(record.KindReferred) {
+		referred[r.Field("kind")] = append(referred[r.Field("kind")], r)
+	}
+	paper.Operations = dated(inOrderOfCare(append(referred[record.KindSurgery], patient.Surgeries...))...)
+	paper.Blood = dated(inOrderOfCare(append(referred[record.KindTransfusion], patient.Transfusions...))...)
+	notes := inOrderOfCare(append(referred[record.KindNote], patient.LastStay.Records.Of(record.KindNote)...))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = dated(notes[paper.EarlierNotes:]...)
 	paper.Courses = []Course{}

@@ -18,6 +18,7 @@ import (
 const (
 	LacksRecords     = "records"     // the sender lacked some records, or could not tell that it had them all
 	LacksUnsorted    = "unsorted"    // some records may be another patient's, and were left out
+	LacksRestricted  = "restricted"  // restricted notes do not travel
 	LacksAttachments = "attachments" // photos and other large records do not travel
 )
 
@@ -53,7 +54,8 @@ type Contents struct {
 	Cover Cover `json:"cover"`
 	// Arrival registers the patient.
 	Arrival Line `json:"arrival"`
-	// Current has what must count at the receiver as its own records do: the triage, allergies, open tasks and recent doses.
+	// Current has what must count at the receiver as its own records do: the triage, allergies, open tasks, recent doses,
+	// and this stay's vital signs, fluids and laboratory results.
 	Current []Line `json:"current"`
 	// History has every other record, which the receiver only reads.
 	History []Line `json:"history"`
@@ -69,6 +71,8 @@ type Line struct {
 	Site   string          `json:"site,omitempty"`  // the name of the site that wrote it, if that is not the sender
 	Units  []string        `json:"units,omitempty"` // of blood
 	Body   json.RawMessage `json:"body"`
+	// Ends is the Origin of the task that the record closes, the order that it stops, or the record that it corrects.
+	Ends string `json:"ends,omitempty"`
 }
 
 // originOf gives the Origin of one of a site's records.

@@ -2,6 +2,7 @@ package referral
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -24,6 +26,9 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	if len(p.Stays) == 0 || p.Withdrawn {
 		return Contents{}, phrase.Error("referral.nobody", "wristband", p.Key)
 	}
+	if p.Discharged == stays.OutcomeDied {
+		return Contents{}, phrase.Error("referral.died")
+	}
 	g := gatherer{site: site, siteKey: siteKey, patient: p, own: map[event.ID]*record.Record{}, current: map[event.ID]bool{}}
 	g.Cover = cover
 	g.Cover.Wristband, g.Cover.Name = cmp.Or(p.MergedInto, p.Key), cmp.Or(p.Name, p.Alias)
@@ -38,6 +43,12 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	g.addTriageAndTasks()
 	g.addDoses()
 	g.addOrders()
+	for _, r := range g.ofThisStay() {
+		if isMeasurement(r) {
+			g.Current, g.current[r.ID] = append(g.Current, g.line(r)), true
+		}
+	}
+	g.addWithdrawals()
 	for _, r := range records {
 		if !g.current[r.ID] {
 			g.History = append(g.History, g.historyLine(r))
@@ -75,7 +86,9 @@ func (g *gatherer) ownRecords() (records record.History) {
 	another := func(key string) bool { return !slices.Contains(p.Keys, key) }
 	for _, r := range p.Timeline {
 		switch {
-		case r.Struck || restricted.Is(r.WrittenKind()):
+		case r.Struck:
+		case restricted.Is(r.WrittenKind()):
+			g.lacksIf(true, LacksRestricted)
 		case r.Missing:
 			g.lacksIf(true, LacksRecords)
 		case !r.Movable() && !r.Stops():
@@ -147,6 +160,11 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	if inner := r.Referred(); inner != nil {
 		line.Kind, line.Units, line.Body = inner.Kind, inner.Units(), inner.Body
 	}
+	if order := g.own[r.Ref("stop")]; order != nil && r.Stops() {
+		line.Ends = originOf(g.siteKey, order)
+	} else if opener := g.own[r.Ref("done")]; opener != nil && r.Kind == record.KindTask {
+		line.Ends = originOf(g.siteKey, opener) + g.taskSuffix(tasks.KindOf(r))
+	}
 	return line
 }
 
@@ -187,7 +205,7 @@ func (g *gatherer) addTriageAndTasks() {
 		if !task.ByDefault {
 			body["due"] = task.Due
 		}
-		g.addCurrent(task.Record, "/"+task.Kind+inStay, record.KindTask, task.Since, body)
+		g.addCurrent(task.Record, g.taskSuffix(task.Kind), record.KindTask, task.Since, body)
 	}
 }
 
@@ -211,11 +229,11 @@ func (g *gatherer) addDoses() {
 	}
 }
 
-// addOrders offers the orders that are open, or were until the patient left. The dead have none.
+// addOrders offers the orders that are open, or were until the patient left.
 func (g *gatherer) addOrders() {
 	p := g.patient
 	for _, o := range p.Orders {
-		leftOn := p.LastStay.Discharge != nil && o.LapsedAt(p.LastStay.Discharge.ID) && p.Discharged != stays.OutcomeDied
+		leftOn := p.LastStay.Discharge != nil && o.LapsedAt(p.LastStay.Discharge.ID)
 		ended := o.EndsAt != 0 && o.EndsAt <= g.Cover.Made
 		if g.own[o.ID] == nil || o.OnHold || ended || !o.Open() && !leftOn {
 			continue
@@ -230,5 +248,26 @@ func (g *gatherer) addOrders() {
 		line := g.line(g.own[o.ID])
 		line.Body = bodyOf(body)
 		g.Cover.Orders = append(g.Cover.Orders, line)
+	}
+}
+
+func (g *gatherer) taskSuffix(kind string) string { return "/" + kind + "@" + g.patient.Stay.String() }
+
+// addWithdrawals names each record that a correction or a split has taken off the chart, since an earlier file may have
+// brought it. Nothing of what it said travels.
+func (g *gatherer) addWithdrawals() {
+	withdraw := func(origin string) {
+		g.History = append(g.History, Line{Origin: origin + "/withdrawn", Kind: record.KindCorrection, Body: bodyOf(fields{}), Ends: origin})
+	}
+	here := map[event.ID]bool{}
+	for _, r := range g.patient.Timeline {
+		if here[r.ID] = true; r.Struck && r.Origin() == "" {
+			withdraw(ownOrigin(g.siteKey, r.ID))
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(record.History(g.patient.Timeline).Moves()), event.ID.Compare) {
+		if !here[id] {
+			withdraw(ownOrigin(g.siteKey, id))
+		}
 	}
 }

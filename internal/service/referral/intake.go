@@ -13,10 +13,9 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/trust"
@@ -33,6 +32,11 @@ var currentFields = map[string][]string{
 	record.KindOrder:    {"drug", "shape", "dose", "route", "every_h", "min_every_h", "max_daily", "indication", "rate", "start", "end"},
 }
 
+// isMeasurement reports whether a record only says what was measured. It then counts as the receiver's own, with all its fields.
+func isMeasurement(r *record.Record) bool {
+	return r.Kind == record.KindVitals || r.Kind == flowsheet.KindFluids || flowsheet.IsResult(r)
+}
+
 // An Intake is what taking a referral in would do, or has done.
 type Intake struct {
 	Cover Cover `json:"cover"`
@@ -46,30 +50,36 @@ type Intake struct {
 
 	contents Contents
 	chart    *clinic.Patient
-	have     map[string]bool // the origins of the chart's records
+	copies   map[string]event.ID // the records that stand here for each origin
+	have     map[string]bool     // the origins of the chart's records
 }
 
 // Plan finds the patient's chart at the receiving site, and what it lacks of a referral. It writes nothing.
+// A chart is the patient's only if it shares a record with the file. Two people can have both one wristband number and one name.
 func Plan(site clinic.Site, siteKey trust.Key, c Contents) (in Intake, err error) {
 	in = Intake{Cover: c.Cover, Text: c.Cover.Says(), Offers: []phrase.Phrase{}, contents: c}
 	for _, order := range c.Cover.Orders {
 		in.Offers = append(in.Offers, order.OrderInWords())
 	}
-	lines := slices.Concat([]Line{c.Arrival}, c.Current, c.History)
 	for _, in.Patient = range c.Wristbands() {
 		if in.chart, err = site.Patient(in.Patient); err != nil {
 			return in, err
 		}
-		in.have = map[string]bool{}
+		in.have, in.copies = map[string]bool{}, map[string]event.ID{}
 		for _, r := range in.chart.Timeline {
 			in.have[originOf(siteKey, r)] = true
+			if origin := r.Field(record.FieldOrigin, "continues"); origin != "" && !r.Struck {
+				in.copies[origin], in.copies[record.Original(origin)] = r.ID, r.ID
+			}
 			for _, allergy := range drugs.Statements(r) { // a registration's travel one by one
 				in.have[originOf(siteKey, r)+"/"+allergy.Substance] = true
 			}
 		}
+		neverCame := func(l Line) bool { return l.Kind == record.KindCorrection && in.copies[l.Ends] == event.ID{} }
+		in.contents.History = slices.DeleteFunc(slices.Clone(c.History), neverCame)
+		lines := slices.Concat([]Line{c.Arrival}, c.Current, in.contents.History)
 		in.Records, in.New = len(lines), len(in.unseen(lines))
-		sameName := !words.IsUnknown(in.chart.Name) && identity.NamesPerson(in.chart.Name, c.Cover.Name) && identity.NamesPerson(c.Cover.Name, in.chart.Name)
-		if in.chart.Records == 0 || in.New < in.Records || sameName {
+		if in.chart.Records == 0 || in.New < in.Records {
 			return in, in.check()
 		}
 	}
@@ -100,7 +110,9 @@ func (in Intake) unseen(lines []Line) []Line {
 // check tries every write beforehand, so that a file is taken in whole or not at all.
 func (in Intake) check() (err error) {
 	c := in.contents
-	unfit := func(l Line) bool { return currentFields[l.Kind] == nil || l.Kind == record.KindOrder || l.Origin == "" }
+	unfit := func(l Line) bool {
+		return currentFields[l.Kind] == nil && !isMeasurement(record.Draft(l.Kind, l.Body)) || l.Kind == record.KindOrder || l.Origin == ""
+	}
 	if c.Arrival.Kind != record.KindRegister || unfit(c.Arrival) || slices.ContainsFunc(c.Current, unfit) {
 		return phrase.Error("referral.damaged")
 	}
@@ -119,8 +131,8 @@ func (in Intake) Write(ward, carer string, submit func(event.Write) (event.ID, e
 	c, stay := in.contents, in.chart.Stay
 	if !in.have[c.Arrival.Origin] {
 		arrival := in.asOwn(c.Arrival)
-		if in.chart.InCare() && in.chart.Discharged == "" { // staff have registered the patient already
-			arrival["stay"] = stay
+		if in.chart.InCare() && in.chart.Discharged == "" { // nobody recorded their leaving. As an arrival, it replaces no detail in silence.
+			arrival["admit"], arrival["stay"] = true, stay
 			write(record.KindRegister, arrival)
 		} else {
 			arrival["admit"], arrival["stay"], arrival["ward"] = true, stays.New, ward
@@ -128,8 +140,14 @@ func (in Intake) Write(ward, carer string, submit func(event.Write) (event.ID, e
 		}
 	}
 	for _, line := range in.unseen(c.History) {
+		if task, here := in.copies[line.Ends]; here && line.Kind == record.KindTask {
+			body := in.asOwn(line)
+			body["stay"], body["done"] = stay, task
+			write(record.KindTask, body)
+			continue
+		}
 		body := in.marks(line)
-		body["stay"], body["kind"], body["record"] = stay, line.Kind, line.Body
+		body["stay"], body["kind"], body["record"], body[record.FieldEnds] = stay, line.Kind, line.Body, line.Ends
 		if len(line.Units) > 0 {
 			body["units"] = line.Units
 		}
@@ -162,15 +180,15 @@ func (in Intake) marks(l Line) fields {
 
 // asOwn gives the body of a line that counts at this site.
 func (in Intake) asOwn(l Line) fields {
-	body := in.marks(l)
-	maps.Copy(body, l.allowedFields())
+	body := l.allowedFields()
+	maps.Copy(body, in.marks(l))
 	return body
 }
 
 func (l Line) allowedFields() fields {
-	body := fields{}
-	for _, name := range currentFields[l.Kind] {
-		if value := gjson.GetBytes(l.Body, name); value.Exists() {
+	body, measured := fields{}, isMeasurement(record.Draft(l.Kind, l.Body))
+	for name, value := range gjson.ParseBytes(l.Body).Map() {
+		if measured || slices.Contains(currentFields[l.Kind], name) {
 			body[name] = json.RawMessage(value.Raw)
 		}
 	}

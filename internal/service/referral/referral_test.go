@@ -144,12 +144,11 @@ func TestAPatientWhoIsSentBackKeepsOneChart(t *testing.T) {
 }
 
 func TestAnotherPersonsWristbandIsNotWrittenOn(t *testing.T) {
-	for name, same := range map[string]bool{"Sara Ali": false, "": false, "Omar": false, "haddad, omar": true} {
+	for _, name := range []string{"Sara Ali", "", "Omar Haddad"} {
 		from, to := twoHospitals(t)
 		to.Write(1, "P", "register", `{"name":%q,"admit":true,"ward":"C"}`, name)
 		in := to.admit(from.refer("P"))
-		to.expect(name+" is the same patient", in.Patient == "P", same)
-		to.expect(name+" has allergies", len(to.chart("P").Allergies) > 0, same)
+		to.expect("the records of "+name, to.chart("P").Records, 1)
 		to.expect("the referred patient", to.state(in.Patient), omar)
 		to.expect("the second time", to.admit(from.refer("P")).Patient, in.Patient)
 	}
@@ -162,18 +161,18 @@ func TestAFileHoldsNothingOfAnotherPatient(t *testing.T) {
 	from.Write(1, "P", "correction", `{"target":"%s","reason":"meant for OTHER"}`, slip)
 	moved := from.Write(1, "P", "allergy", `{"substance":"OTHER's nuts"}`)
 	from.Write(1, "P OTHER", "split", `{"into":"OTHER","records":["%s"]}`, moved)
-	from.Write(1, "P", record.KindRestrictedNote, `{"encrypted":"for no OTHER site"}`)
 	from.expect("complete so far", from.refer("P").Cover.Complete, true)
 
 	from.Write(1, "P OTHER", "note", `{"text":"came with OTHER"}`)
 	merge := from.Write(1, "OTHER P", "merge", `{"into":"P"}`)
 	from.Write(1, "P", "allergy", `{"substance":"perhaps OTHER's"}`)
 	from.Write(1, "P", "correction", `{"target":"%s"}`, merge)
+	from.Write(1, "P", record.KindRestrictedNote, `{"encrypted":"for no OTHER site"}`)
 	file := from.refer("P")
 	if text := must(json.Marshal(file)); bytes.Contains(text, []byte("OTHER")) {
 		t.Errorf("the file has another patient's records: %s", text)
 	}
-	from.expect("what it lacks", fmt.Sprint(file.Cover.Complete, file.Cover.Lacks), "false [unsorted]")
+	from.expect("what it lacks", fmt.Sprint(file.Cover.Complete, file.Cover.Lacks), "false [restricted unsorted]")
 
 	from.Write(1, "OTHER", "register", `{"name":"A third","admit":true}`)
 	if _, err := from.gather("OTHER"); !phrase.IsRefusal(err) {
@@ -240,4 +239,40 @@ func TestAServerOfALaterKitSignsForTheSameSite(t *testing.T) {
 	after := from.refer("P").Cover
 	from.expect("certified", after.Certified, true)
 	from.expect("the site's key", after.Fingerprint, before.Fingerprint)
+}
+
+func TestTheReceiverFlagsAPatientByTheSendersVitalSigns(t *testing.T) {
+	from, to := newHospital(t, "Ridgeback"), newHospital(t, "Harbour")
+	from.Write(1, "P", "register", `{"name":"Hala","age":4,"admit":true}`)
+	from.Write(1, "P", "vitals", `{"pulse":190,"systolic":45,"diastolic":30,"gcs":6}`)
+	from.Write(1, "P", "lab", `{"test":"Hb","value":4.1}`)
+	to.Now = from.Now.Add(18 * time.Minute)
+	to.admit(from.refer("P"))
+	if flag := to.chart("P").Flag; flag == nil || fmt.Sprint(flag) != fmt.Sprint(from.chart("P").Flag) {
+		t.Errorf("the receiver's flag is %v", flag)
+	}
+	to.expect("laboratory results", len(to.chart("P").LastStay.Records.Of("lab")), 1)
+
+	from.Write(1, "P", "discharge", `{"outcome":"died"}`)
+	if _, err := from.gather("P"); !phrase.IsRefusal(err) {
+		t.Errorf("referring a patient who has died gave %v", err)
+	}
+}
+
+func TestALaterFileClosesTasksAndRaisesWhatTheSenderHasEnded(t *testing.T) {
+	from, to := twoHospitals(t)
+	to.admit(from.refer("P"))
+	offer := ReceivedBy(to.chart("P")).Offers[0]
+	order := to.Write(1, "P", "drug_order", `{"continues":%q,%s`, offer.Origin, offer.Body[1:])
+	sent := from.chart("P")
+	from.Write(1, "P", "task", `{"task":"tourniquet","done":"%s"}`, sent.Open.Recorded[0].Record)
+	from.Write(1, "P", "drug_order", `{"stop":"%s","reason":"kidney failure"}`, sent.Orders[0].ID)
+	from.Write(1, "P", "correction", `{"target":"%s"}`, sent.Allergies[1].ID)
+	for range 2 {
+		to.admit(from.refer("P"))
+		to.expect("the chart", to.state("P"), "Omar Haddad red, 1 stays, 2 allergies, 1 tasks, 1 doses, 1 orders, 2 alerts")
+	}
+	to.Write(1, "P", "drug_order", `{"stop":"%s"}`, order)
+	to.Write(1, "P", "correction", `{"target":"%s"}`, to.chart("P").Allergies[1].ID)
+	to.expect("alerts once staff have acted", len(to.chart("P").Alerts), 0)
 }

@@ -48,7 +48,11 @@ const described = ({ cover, text, offers, patient }) => [
   h("h2", {}, h("bdi", {}, cover.name), ` (${patient})`),
   h("p", { class: !cover.complete && "warn" }, `${text}.`),
   patient !== cover.wristband &&
-    h("p", { class: "warn" }, `Somebody else has ${cover.wristband} here. Give this patient the wristband ${patient}.`),
+    h(
+      "p",
+      { class: "warn" },
+      `Somebody else has ${cover.wristband} here. Give this patient the wristband ${patient}, or merge the two charts if they are one person.`,
+    ),
   ...offers.map((order) => h("p", {}, `Order offered, to continue from the chart in the app: ${order}`)),
 ];
 
