@@ -62,3 +62,48 @@ The peak is 1.7 times what is live, and about 80 MiB more. These sizes are from 
 | The backlog's entries, after holders had made them safe | 30 to 39 | Their pages are filed |
 
 The cache of tables of contents grew with a page's authors. A large site's pages can have few, and making its snapshot then read every table for every chart. The room now follows the tables of the last four days.
+
+## A core for the loop, and a trial that was not kept
+
+The loop gets no more of the cores than any one job. A server of four cores or more now leaves it one in a rebuild. The API also refuses a chart with no fold while over 100,000 writes are still owed.
+Together, in one loaded run, those gave 53 s and 163 CPU-seconds, against 59 and 193, and the charts took 52 s against 49. A third of the CPU saved is only old bodies that were decoded later.
+
+The air carried about 6 of its 25 MB/s, since the server asks for more only once a turn. I tried multiplying the senders by the length of the server's own turns, up to three times, at sites of 600 phones or more.
+In one loaded pair it took 94 s against 53, though the server got only two cores in the slower run. No gain was shown, so it is not in.
+
+## Where it stands
+
+These are single runs on a quiet machine, on seed 5121, two at a time. Each was judged, and kept every promise. **This release's two runs had the trial above**, which was dropped afterwards, and their disks were in memory.
+0.6.0's disks were real. The code as it now is has not been timed on a quiet machine.
+
+| `ten-times` | 0.6.0, 4 cores | Now, 4 cores | Target | Now, 8 cores, no native phones | Target |
+| --- | --- | --- | --- | --- | --- |
+| Charts in use, s | 34.0 | 31.5 | 12 | 18.6 | |
+| Settled, s | 55.1 | 40.8 | 30 | 32.5 | 20 |
+| All decoded, s; the slowest first read of an old chart, s | | 50.8; 6.8 | | 33.9; 0.6 | |
+| CPU-seconds; the loop's | 198 | 139; 20.9 | | 173; 16.8 | the loop's, 8 |
+| Peak memory, MiB | 1,171 | 1,043 | 2,048 | 1,102 | |
+
+Every target of time there is missed.
+
+| Target | Roofline | What stands between |
+| --- | --- | --- |
+| Settled in 30 s on 4 cores | 139 CPU-seconds are 35 s | Sealing the backlog's pages is about a seventh of the work, and decoding and filing indexes and essentials a fifth. Copies in a cheaper form would take out most of the first. |
+| Settled in 20 s on 8 cores | 395 MB are 15.8 s of air | The air was half used. |
+| Charts in use in 12 s | The outboxes are about 30 MB and 35 CPU-seconds, and the sample's reads about 10 more: some 11 s | No chart is given until every outbox is in, and the outboxes share the cores and the loop with old essentials. |
+| The loop at 8 s | Stamping and committing are under 4 s | No one part of the rest is large: receiving, asking, counting copies, surveys, standings, storing pages. |
+
+| Loaded, seed 5101, judged | Before | Now | 0.6.0, on three other seeds and a quiet machine |
+| --- | --- | --- | --- |
+| `no-limit`: settled, s (target 5.5) | 5.1 | 4.9 | 7.3, 8.4, 8.9 |
+| `no-limit`: charts in use, s | 8.3 | 8.6 | 4.3, 7.9, 8.8 |
+| `no-limit`: peak, MiB | 455 | 386 | 316, 324, 346 |
+| `ridgeback-wifi`: peak, MiB | 380 | 300 | 270, 272, 283 |
+
+Two loaded runs of `no-limit` in between took 18 and 20 s for the charts. The one that was logged had met the whole read that is described above. That depends on when a read falls, so one run does not show that the slow cases are gone.
+With only the first changes, three quiet runs settled in 4.4, 4.6 and 5.2 s. Memory is still a tenth to a fifth above 0.6.0's.
+
+## Not built
+
+Surveys still visit every page and phone, at 1.4 CPU-seconds. Pages are still hashed twice, at about 4. Answers are still assembled and checked on the loop, at about 3.
+The stored summaries were in none of these profiles, since they wait for the rebuild.

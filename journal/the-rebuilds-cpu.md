@@ -1,6 +1,6 @@
 # The rebuild's CPU time
 
-With 2,000 phones and 12 million events, 0.6.0 settled in 62 to 93 s on 4 cores, and its one loop took 37 CPU-seconds. The air allows 15 s.
+With 2,000 phones and 12 million events, 0.6.0 settled in 62 to 93 s on 4 cores, and its one loop took 37 CPU-seconds. The air allows 15 s. [Later work](ten-times-judged.md) found why the outboxes waited.
 
 Every figure here is one run on a machine with a load of 45 to 200 on 32 cores, so CPU seconds mean more than wall times. The runs of `ten-times` had their disks in memory, and `phones.native` at `none`:
 with copying between phones, the drill took up to 50 s to play each minute of the outage. They were stopped before the judging, and their phones' old records were left unencrypted.
