@@ -93,6 +93,7 @@ export interface Score {
   causes?: { sign: string; value: number; at: number }[];
   partial?: boolean;
   age_unknown?: boolean;
+  age_unread?: boolean;
 }
 
 /** A patient who is waiting for a bed, or for theatre. */

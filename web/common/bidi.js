@@ -12,7 +12,7 @@ const [opening, closing] = ["\u2068", "\u2069"];
 const forcing = /[\u202a-\u202e\u2066\u2067]/g;
 /** Digits and Latin letters, with the signs between them, a sign before a number, and a blood group's sign after it. */
 const leftToRight =
-  /((?:(?<![^\s(])[-+−])?[.,]?[0-9\p{sc=Latin}µμ](?:[ -'*-~\u00a0\p{sc=Latin}µμ×–°·₂]*[0-9\p{sc=Latin}µμ%₂])?(?:(?<=[ABO])[-+−])?)/u;
+  /((?:(?<![^\s(])[-+−])?[.,]?[0-9\p{sc=Latin}µμ](?:[ -'*-~\u00a0\p{sc=Latin}µμ×–°·₂→±≤≥−]*[0-9\p{sc=Latin}µμ%₂])?(?:(?<=[ABO])[-+−])?)/u;
 
 let pageIsRightToLeft = false;
 
@@ -66,6 +66,7 @@ function isolated(pieces, pageDirection, outermost) {
   const letter = /\p{L}/u.exec(ownText)?.[0];
   if (letter) element.dir = rightToLeft.test(letter) ? "rtl" : "ltr";
   else element.dir = nested ? pageDirection : "ltr";
+  if (/^[\d.,]+ \S{1,8}$/.test(ownText)) element.style.whiteSpace = "nowrap"; // an amount stays with its unit
   return element;
 }
 

@@ -44,7 +44,7 @@ test("languages", async (t) => {
       "register.wristband": "12-A",
       "register.name": "أحمد خليل",
       "register.age": "30-40",
-      "register.complaint": "حروق 10-15% بعد انفجار",
+      "register.complaint": "حروق 10-15% بعد انفجار 10→5",
       "term.sex.male": true,
       "O-": true,
     });
@@ -56,7 +56,7 @@ test("languages", async (t) => {
       "drugs.amount": "2.5 mg",
     });
     await phone.sees(ar("drugs.give"));
-    for (const text of ["12-A", "30-40", "10-15%", "O-", "120/80", "2.5 mg"])
+    for (const text of ["12-A", "30-40", "10-15%", "10→5", "O-", "120/80", "2.5 mg"])
       assert.deepEqual(await drawnOrder(phone.page, text), [text]);
     await screenshot(phone.page, "ar-chart");
     await eventually(() => {

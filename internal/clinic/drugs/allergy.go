@@ -28,6 +28,8 @@ var (
 	// denials are the ways to write that a patient has no known allergy.
 	denials = []string{"no", "none", "nil", "nka", "nkda", "none known", "nil known", "no allergies",
 		"no known allergy", "no known allergies", "no known drug allergy", "no known drug allergies"}
+	// notDrugs are common allergies that are to no drug, and so need not stop the form for every one.
+	notDrugs = []string{"latex", "لاتكس", "латекс", "plaster", "plasters", "tape", "pollen", "dust", "shellfish"}
 	// blanks are what a registration's list of allergies has where nobody has asked.
 	blanks = []string{"", "-", "false", "unknown", "n/a", "nk"}
 )

@@ -57,7 +57,7 @@ func TestADenialIsNoAllergy(t *testing.T) {
 
 func TestAFormWarnsOfAShortNameOrSaysThatItDidNotKnowIt(t *testing.T) {
 	w := newWard(t)
-	w.warns("", "drug_order", `{"drug":"Fluclox"}`)
+	w.warns("was not recognised, so it is not checked", "drug_order", `{"drug":"Fluclox"}`)
 	w.write("allergy", `{"substance":"penicillin"}`)
 	for drug, want := range map[string]string{"Amox": "Allergic to", "Pen V": "Allergic to", "Fluclox": "was not recognised", "ketamine": ""} {
 		w.warns(want, "drug_order", `{"drug":%q}`, drug)

@@ -116,7 +116,7 @@ func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phras
 		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term("route", route))))
 	}
 	for _, a := range allergies {
-		if substance := t.name(a.Substance); !substance.listed && len(substance.classes) == 0 {
+		if !t.name(a.Substance).recognised() {
 			notes = append(notes, phrase.Say("limit.unlistedAllergy", "substance", a.Substance))
 		}
 	}

@@ -18,6 +18,9 @@ type name struct {
 	listed  bool // the table has this drug
 }
 
+// recognised reports whether the table knows the name, as a drug or as one of a class.
+func (n *name) recognised() bool { return n.listed || len(n.classes) > 0 }
+
 // fillers are words that do not tell one drug from another. Without them, morphine sulfate is morphine and no sulfa drug.
 var fillers = spellings("sulfate hydrochloride hcl sodium potassium acid phosphate citrate acetate tartrate maleate " +
 	"injection tablet tablets drug drugs allergy and the")

@@ -42,7 +42,7 @@ func (l *List) warnOfAllergy(a Allergy) (warnings []phrase.Phrase) {
 }
 
 func (l *List) warnOfOrder(o *order, kg float64) []phrase.Phrase {
-	warnings := l.allergyWarnings(o.Drug)
+	warnings := append(l.allergyWarnings(o.Drug), l.unknownDrug(o.Drug))
 	one := parseAmount(o.Dose)
 	daily := one
 	if o.Shape == Scheduled {
@@ -72,6 +72,8 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 		} else if o.MaxDaily != "" {
 			warnings = append(warnings, phrase.Label("limit.unread", o.MaxDaily))
 		}
+	} else {
+		warnings = append(warnings, l.unknownDrug(full.Drug))
 	}
 	inADay := func(route string) amount { return l.busiestDay(d, route) }
 	warnings = append(warnings, checkLimits(limits, d.order, kg, parseAmount(full.Dose), inADay)...)
@@ -96,10 +98,24 @@ func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
 				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", class))))
 		}
 	}
-	if len(warnings) == 0 && len(l.allergies) > 0 && !name.listed && len(name.classes) == 0 {
+	if len(warnings) > 0 || len(l.allergies) == 0 {
+		return warnings
+	}
+	if !name.recognised() {
 		return []phrase.Phrase{phrase.Say("warning.unrecognised", "drug", drug)}
 	}
+	for _, a := range l.allergies {
+		if !a.name.recognised() && !isAmong(notDrugs, a.Substance) {
+			warnings = append(warnings, phrase.Say("warning.unrecognisedAllergy", "substance", a.Substance, "drug", drug))
+		}
+	}
 	return warnings
+}
+
+// unknownDrug warns of a name that could be any drug's, so that neither a maximum nor an order can be checked against it.
+// A patient with allergies has had that warning already.
+func (l *List) unknownDrug(drug string) phrase.Phrase {
+	return phrase.When(drug != "" && len(l.allergies) == 0 && !l.table.drug(drug).recognised(), phrase.Say("warning.unknownDrug", "drug", drug))
 }
 
 // notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.

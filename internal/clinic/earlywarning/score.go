@@ -79,6 +79,9 @@ func valueIn(r *record.Record, sign string) (value float64, ok bool) {
 	if bytes.Contains(r.Body, []byte(sign)) { // which is quicker than parsing
 		value, ok = r.Number(sign)
 	}
+	if sign == "gcs" && value > 15 || sign == "spo2" && value > 100 {
+		return 0, false // a slip of the finger must not pass for a healthy reading
+	}
 	if !ok && sign == "oxygen" {
 		_, ok = valueIn(r, "spo2")
 	}
@@ -95,8 +98,10 @@ type Score struct {
 	Causes []Reading `json:"causes,omitempty"`
 	// Partial says that a sign which the score takes has never been measured, so the true score may be higher.
 	Partial bool `json:"partial,omitempty"`
-	// AgeUnknown says that no age could be read, so the score for the oldest patients was used.
+	// AgeUnknown says that no age was given, so the score for the oldest patients was used.
 	AgeUnknown bool `json:"age_unknown,omitempty"`
+	// AgeUnread says that an age was given and not understood. There are then no points, and only a level.
+	AgeUnread bool `json:"age_unread,omitempty"`
 }
 
 // Score scores some readings by the thresholds for a patient's age.
@@ -106,30 +111,56 @@ func (t *Table) Score(who identity.Identity, readings Readings) Score {
 	if !known {
 		years, known = identity.RoughYearsOf(who.Age)
 	}
+	if !known && who.Age+who.Born != "" && len(t.scales) > 1 {
+		return t.atAnyAge(readings)
+	}
 	scale := t.scales[len(t.scales)-1]
 	for _, s := range t.scales {
 		if known && s.fromAge <= years {
 			scale = s
 		}
 	}
-	score := Score{Name: scale.name, At: at, AgeUnknown: !known}
+	score := scale.score(readings)
+	score.AgeUnknown = !known
+	return score
+}
+
+// atAnyAge flags readings that would be flagged at some age. The flag is high only if they would be flagged at every age.
+func (t *Table) atAnyAge(readings Readings) Score {
+	result := Score{At: readings.At(), AgeUnread: true}
+	always, high := true, false
+	for _, scale := range t.scales {
+		score := scale.score(readings)
+		always, high = always && score.Level != "", high || score.Level == High
+		if score.Level != "" {
+			result.Level, result.Causes = Medium, score.Causes
+		}
+	}
+	if always && high {
+		result.Level = High
+	}
+	return result
+}
+
+func (s *scale) score(readings Readings) Score {
+	score := Score{Name: s.name, At: readings.At()}
 	flagged := map[Level]bool{}
 	for _, sign := range Signs {
 		reading, measured := readings[sign]
 		if !measured {
-			score.Partial = score.Partial || scale.bands[sign] != nil
+			score.Partial = score.Partial || s.bands[sign] != nil
 			continue
 		}
-		if b := scale.bandOf(reading); b.points > 0 || b.level != "" {
+		if b := s.bandOf(reading); b.points > 0 || b.level != "" {
 			score.Points += b.points
 			score.Causes = append(score.Causes, reading)
 			flagged[b.level] = true
 		}
 	}
 	switch total := float64(score.Points); {
-	case flagged[High] || total >= scale.high:
+	case flagged[High] || total >= s.high:
 		score.Level = High
-	case flagged[Medium] || total >= scale.medium:
+	case flagged[Medium] || total >= s.medium:
 		score.Level = Medium
 	}
 	return score

@@ -97,6 +97,17 @@ func TestAFlagFollowsTheAgeAndTheSitesTable(t *testing.T) {
 	expectFlag(t, site, "Ours 1 medium")
 }
 
+func TestAnAgeThatIsNotUnderstoodIsNotAnAdults(t *testing.T) {
+	s := clinictest.New()
+	site := clinic.Site{Read: s.Read}
+	s.Write(1, "P", "register", `{"age":"child"}`)
+	s.Write(1, "P", "vitals", `{"pulse":65,"resp":14}`)
+	expectFlag(t, site, " 0 medium")
+	s.Write(1, "P", "vitals", `{"gcs":6}`)
+	s.Write(1, "P", "vitals", `{"gcs":66}`)
+	expectFlag(t, site, " 0 high")
+}
+
 func TestFlagsOrderTheBoard(t *testing.T) {
 	const high, medium, well = `{"systolic":60,"diastolic":40,"gcs":6}`, `{"resp":26}`, `{"pulse":70}`
 	inOrder := [][2]string{

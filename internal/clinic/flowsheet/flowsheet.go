@@ -42,7 +42,7 @@ func Vitals(sets record.History, most int, who identity.Identity, table *earlywa
 				}
 			}
 		}
-		if len(readings) > 0 {
+		if len(readings) > 0 && !score.AgeUnread {
 			score.Causes = nil // the cells show them
 			column.Score = &score
 		}

@@ -18,6 +18,7 @@ var agesInWords = map[float64][]string{
 	2.0 / 12: {"شهران", "شهرين"},
 	1:        {"سنه", "عام", "рік", "півтора"},
 	2:        {"سنتان", "سنتين", "عامان", "عامين", "toddler"},
+	18:       {"adult", "adulte", "adulto", "adulta", "elderly", "بالغ", "بالغه", "дорослии", "доросла"},
 }
 
 // shorthandUnits are what a denominator stands for in an age such as 6/12.

@@ -14,7 +14,7 @@ func TestRoughAges(t *testing.T) {
 			t.Errorf("%s is read as %v years, %v", written, years, ok)
 		}
 	}
-	for _, written := range []string{"", "child", "adult", "34 M", "30-40 M", "3/4", "01-02-1980", "over 5", "1980-81"} {
+	for _, written := range []string{"", "child", "34 M", "30-40 M", "3/4", "01-02-1980", "over 5", "1980-81"} {
 		if years, ok := RoughYearsOf(written); ok {
 			t.Errorf("%s is read as %v years", written, years)
 		}

@@ -30,7 +30,12 @@ type Ward struct {
 
 // BedKey gives the form in which beds are compared.
 func BedKey(ward, bed string) stays.Place {
-	return stays.Place{Ward: stays.WardKey(ward), Bed: words.Fold(bed)}
+	bed = words.Fold(bed)
+	prefix := strings.TrimRight(bed, words.Digits)
+	if number := bed[len(prefix):]; number != "" { // 03 is 3
+		bed = prefix + cmp.Or(strings.TrimLeft(number, "0"), "0")
+	}
+	return stays.Place{Ward: stays.WardKey(ward), Bed: bed}
 }
 
 // BedOf gives the key of the bed that a patient in care has, or is keeping while they are away. It is empty if they have none.

@@ -64,12 +64,13 @@ func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
 		if s.Discharged != "" || len(s.Stays) == 0 {
 			continue
 		}
-		if cmp.Or(s.Home, &s.Place).Bed == "" {
+		if cmp.Or(s.Home, &s.Place).Bed == "" && s.Triage.Category != "black" {
 			o.Waiting = append(o.Waiting, queued(s, s.Stays[len(s.Stays)-1].Arrived, s.Complaint))
 		}
-		for _, task := range s.Open.Recorded {
+		for _, task := range slices.SortedFunc(slices.Values(s.Open.Recorded), tasks.SoonestFirst) {
 			if task.Kind == tasks.Theatre {
 				o.Theatre = append(o.Theatre, queued(s, task.Due, task.Text))
+				break // a patient has one place in the queue
 			}
 		}
 	}
@@ -96,7 +97,7 @@ func nextFirst(a, b Queued) int {
 
 func categories(waiting []Queued) []Category {
 	all := []Category{}
-	for _, name := range []string{"red", "", "yellow", "green", "grey", "black"} {
+	for _, name := range []string{"red", "", "yellow", "green", "grey"} {
 		c := Category{Category: name}
 		for _, q := range waiting {
 			if stays.Urgency(q.Triage.Category) == stays.Urgency(name) {

@@ -53,7 +53,7 @@ func survey(t *testing.T, s *clinictest.Story, beds string) surge.Overview {
 
 func TestABedIsFreeOnlyIfNobodyMayHaveIt(t *testing.T) {
 	s := clinictest.New()
-	for _, bed := range []string{"1", "2", "3", "4", "floor"} {
+	for _, bed := range []string{"01", "2", "3", "4", "floor"} {
 		s.Write(1, "P"+bed, "register", `{"ward":"Ward a","bed":%q}`, bed)
 	}
 	s.Write(1, "P2", "move", `{"ward":"theatre"}`)
@@ -81,6 +81,8 @@ func TestQueuesGoByTriageAndThenByWaiting(t *testing.T) {
 		}
 	}
 	s.Write(1, "P3", "move", `{"bed":"1"}`)
+	s.Write(1, "P4", "task", `{"task":"theatre"}`)
+	s.Write(1, "P0", "triage", `{"category":"black"}`)
 	keys := func(queue []surge.Queued) (all string) {
 		for _, q := range queue {
 			all += q.Key

@@ -1389,6 +1389,7 @@ components:
               items: { type: object, properties: { sign: { type: string }, value: { type: number }, at: { type: integer, format: int64 } } }
             partial: { type: boolean, description: A sign that the score takes has not been measured. }
             age_unknown: { type: boolean }
+            age_unread: { type: boolean, description: "The age was not understood, so there are no points." }
         no_known_allergies: { type: boolean }
         due: { type: array, items: { $ref: "#/components/schemas/Due" } }
         due_unknown: { type: array, description: Doses that may have been given already., items: { $ref: "#/components/schemas/Due" } }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/app/chartcache"
 )
 
@@ -30,11 +31,20 @@ type Found struct {
 func (a *App) find(text string) Found {
 	const most = 30
 	cards := a.files().Find(text)
+	isWristband := func(cards []chartcache.Card, key string) bool {
+		return len(cards) > 0 && record.KeyOf(cards[0].Entity.Key) == record.KeyOf(key)
+	}
+	exact := isWristband(cards, text)
+	for _, twin := range words.Lookalikes(text) {
+		if others := a.files().Find(twin); !exact && isWristband(others, twin) {
+			cards, exact = others, true
+		}
+	}
 	found := Found{Matches: []Match{}, More: max(len(cards)-most, 0)}
 	for _, card := range cards[:len(cards)-found.More] {
 		found.Matches = append(found.Matches, matchOf(card))
 	}
-	found.Exact = len(cards) > 0 && record.KeyOf(cards[0].Entity.Key) == record.KeyOf(text)
+	found.Exact = exact
 	found.Units, _ = a.donation(text) // most text is no donation number
 	return found
 }

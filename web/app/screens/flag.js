@@ -5,7 +5,8 @@ import { dotted, when } from "../words.js";
 /** @import { Score, Summary } from "../types.js" */
 
 /** @param {Score} score */
-function headline({ level, name, points, partial }) {
+function headline({ level, name, points, partial, age_unread }) {
+  if (age_unread) return t(`flag.${level}`, { score: t("flag.age_unread") });
   const score = t(partial ? "flag.partial_score" : "flag.score", { name, points });
   // A child's GCS flags them and adds no points. A score of 0 beside that flag would read as reassurance.
   return t(`flag.${level}`, { score: points > 0 ? score : t("flag.danger_sign") });

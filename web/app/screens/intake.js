@@ -58,7 +58,8 @@ async function checkWristband(wristband, details) {
   const chart = await call("chart", { key: taken.key, lines: 0 });
   const described = Boolean(details.sex ?? details.age ?? details.complaint);
   const arrives = Boolean(chart.discharged) || chart.records === 0 || described;
-  return { key: taken.key, arrives, warning: `${await takenWarning(taken.key)} ${presentState(chart)}` };
+  const queued = chart.tasks.some(({ kind, due }) => kind === "theatre" && due <= siteNow());
+  return { key: taken.key, arrives, queued, warning: `${await takenWarning(taken.key)} ${presentState(chart)}` };
 }
 
 /**
@@ -92,7 +93,8 @@ function casualtyForm(ward, done) {
    */
   async function attempt(category, warned) {
     const { wristband: typed = "", ...details } = read(form);
-    const { key, arrives, warning } = await checkWristband(String(typed), details);
+    const { key, arrives, queued, warning } = await checkWristband(String(typed), details);
+    if (queued) delete details.theatre;
     if (warning && warning !== warned) {
       const onclick = (/** @type {Event} */ press) => deliberate(press) && submit(category, warning);
       const anyway = t("surge.anyway", { category: term("category", category) });
