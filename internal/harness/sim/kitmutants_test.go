@@ -30,7 +30,7 @@ var kitMutants = []storyMutant{
 	{"anyone can bring the old kit's records", "kit-stolen", "held_acts is", []edit{{"core/server/handshake.go", "!s.members.gate.IsOurs(c)", "false"}}},
 	{"a phone never comes to know a later one", "kit-changed-by-later-staff", "kit is", []edit{{"core/phone/acquaintances.go", "Old: a.Recent,", "Old: a.Old,"}}},
 	{"a phone follows a rival change unasked", "kit-changes-race", "kit is", []edit{{"core/phone/kit.go", "if !c.Lineage.Extends(p.roster.Kit()) {", "if false {"}}},
-	{"a typed code does not overrule the kit in force", "kit-changes-race", "kit is", []edit{{"core/phone/kit.go", " && !p.hasAgreedTo(server.Lineage)", ""}}},
+	{"a typed code does not overrule the kit in force", "kit-changes-race-among-browsers", "kit is", []edit{{"core/phone/kit.go", " && !p.hasAgreedTo(server.Lineage)", ""}}},
 	{"what was locked for the old kit cannot be opened", "kit-changed-under-carried-writes", "events is", []edit{{"core/server/server.go", "	cfg.PageSize = ", "cfg.HandoverKeys = cfg.HandoverKeys[:1]\ncfg.PageSize = "}}},
 }
 
