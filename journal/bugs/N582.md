@@ -6,7 +6,7 @@ Twelve copies of a race build on two cores failed the first of these every time.
 | --- | --- | --- |
 | `TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo` | The test took two syncs to mean that phones had the directory, and stopped the server while that was still being made. We had guessed that a phone was taken for slow. | It waits for the directory. |
 | Package `service/app` | Go 1.26 runs every timer of a `synctest` bubble under one context of the race detector (`timer.unlockAndRun`). Two goroutines that each find an expired timer use it at once, and the detector crashes. | `scripts/race` gives each such test a process with one thread. |
-| `TestReadsSayWhatARebuildLacks` | Not reproduced. A phone that connects after the roll call rightly takes the standing from `gaps` back to `rebuilding`. | It waits until both phones are heard. |
+| `TestReadsSayWhatARebuildLacks` | A real fault. While a page with a hole was sealed again, its index counted as something not yet taken in, so `gaps` became `rebuilding` for a moment. We first blamed a late phone, and the test failed again. | `Ledger.Behind` goes by what each run could add: `TestAHoleDoesNotPutTheLedgerBehind`. |
 | `TestVerifyNamesDamageAndARestartRepairsIt` | Not reproduced. A running server may rightly mend its cache before `verify` looks. | It spoils the cache of a stopped server. |
 | `TestARunningServerLocksTheDirectoryWithItsKitsKey` | Not known. It passed 300 times of 300 under that load. | None |
 

@@ -81,12 +81,22 @@ func (l *Ledger) Behind() bool {
 		if w.postponed && len(l.toHold) == 0 {
 			continue
 		}
-		held := l.HeldIn(page)
-		if slices.ContainsFunc(l.runStore.InPage(page), func(it runstore.Item) bool { return !held.Covers(it.Span) }) {
+		if slices.ContainsFunc(l.runStore.InPage(page), l.Page(page).mayGainFrom) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayGainFrom reports whether an item may have anything that the page lacks.
+func (p Page) mayGainFrom(it runstore.Item) bool {
+	switch {
+	case it.Parts&(run.Rest|run.Sliced) != 0:
+		return !p.Held.Covers(it.Span) && (!it.Parts.Has(run.Apart) || len(it.Carries().Minus(p.Held)) > 0)
+	case it.Parts.Has(run.Essential):
+		return !p.Essential.Covers(it.Span)
+	}
+	return !p.Known.Covers(it.Span)
 }
 
 // Queued is how many pages are waiting for a job.

@@ -194,3 +194,18 @@ func TestAnyFlipOrCutInADecodedPageIsFound(t *testing.T) {
 		}
 	}
 }
+
+// A server with gaps would otherwise say that it was rebuilding whenever it sealed such a page again.
+func TestAHoleDoesNotPutTheLedgerBehind(t *testing.T) {
+	f := newFixture(t, 1)
+	f.receive(f.entries[:2], run.Index)
+	if !f.Behind() {
+		t.Error("it is not behind on an index that it has not read")
+	}
+	f.receive(f.entries[1:2], run.Whole)
+	f.receive(f.entries[2:3], run.Whole)
+	f.work()
+	if f.receive(f.entries[1:3], run.Whole); f.Behind() {
+		t.Error("it is behind on a run that adds nothing")
+	}
+}
