@@ -194,16 +194,22 @@ func (l *leader) checkRow(patient event.Entity, chart server.Chart) error {
 
 // A reading is a chart at one mark of the history.
 type reading struct {
-	mark  ledger.Mark
-	chart server.Chart
+	mark     ledger.Mark
+	heldBack string // changes whenever the entries that a rebuild keeps out of the chart may
+	chart    server.Chart
 }
 
 // checkVersion checks that a chart has not changed unless the ledger says so, since stored summaries go by that.
 func (l *leader) checkVersion(entity event.Entity, chart server.Chart) error {
 	last := l.read[entity]
 	changes := l.core.Snapshot().Since(last.mark)
-	l.read[entity] = reading{changes.Mark, chart}
-	changed := changes.Lost || chart.HeldBack != nil || last.chart.HeldBack != nil
+	now := reading{mark: changes.Mark, chart: chart}
+	if chart.HeldBack != nil {
+		order := l.core.Snapshot().Order()
+		now.heldBack = fmt.Sprint(order.Revision, order.Unplaced)
+	}
+	l.read[entity] = now
+	changed := changes.Lost || now.heldBack != last.heldBack
 	if err := changes.Charts(func(e event.Entity) { changed = changed || e == entity }); err != nil || changed {
 		return unlessStale(err)
 	}

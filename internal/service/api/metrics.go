@@ -109,7 +109,7 @@ func (a *api) healthy(w http.ResponseWriter, _ *http.Request) error {
 // ready succeeds while the server takes writes, which it does during a rebuild too.
 func (a *api) ready(w http.ResponseWriter, r *http.Request) error {
 	stamping := false
-	if err := a.do(r.Context(), func(s *server.Server) { stamping = s.Term() != 0 }); err != nil || !stamping {
+	if err := a.do(r.Context(), func(s *server.Server) { stamping = s.Term() != 0 }); err != nil || !stamping || a.host.Shunned() {
 		return reply.Errorf(http.StatusServiceUnavailable, "this server is not taking writes") // no more, since anyone may ask
 	}
 	return reply.JSON(w, http.StatusOK, map[string]bool{"ready": true})

@@ -29,3 +29,15 @@ func TestAReferralIsMadeShownAndTakenInOnce(t *testing.T) {
 	to.expect(request{path: v1 + "charts/patient/P-1"}, http.StatusOK,
 		fields{"records": "5", "patient.place.ward": "B", "patient.allergies.#.substance": `["latex"]`, "patient.orders.#": "0"})
 }
+
+func TestARebuildingServerDoesNotDenyAPatientWhoIsToBeReferred(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{"name":"Amal"}`))
+	s.stop()
+	for _, p := range s.phones {
+		p.Close()
+	}
+	s.replace()
+	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, 503, fields{"error": "still lacks records"})
+}

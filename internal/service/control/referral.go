@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/access"
+	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/cases"
@@ -121,6 +122,9 @@ func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (ma
 	patient, err := site.Patient(request.Patient)
 	if err != nil {
 		return made, err
+	}
+	if len(patient.Stays) == 0 && site.view.Standing().Unsettled() {
+		return made, fmt.Errorf("%w: it still lacks records, and has none of the wristband %.80q; try again, or refer from the app", serverhost.ErrUnavailable, request.Patient)
 	}
 	signer := referral.Signer{Sign: site.view.SignReferral}
 	cover := referral.Cover{Letter: request.Letter, Sender: request.Sender, Made: site.view.Now.UnixMilli()}
