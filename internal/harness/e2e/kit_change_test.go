@@ -308,6 +308,7 @@ func TestASpareThatIsLeftRunningSignsNobodyInWithTheOldKit(t *testing.T) {
 	spare := site.serve("spare", anyPort, "--kit", site.kit, "--peer", first.url)
 	eventually(t, "the spare has the records", func() bool { return spare.statusField("role.copy.entries").Int() == 3 })
 	oldKit := site.changeKit(first, phones...)
+	first.awaitLagging()
 	eventually(t, "the spare is told", func() bool { return spare.statusField("role.revoked").Bool() })
 	spare.refusesKit(oldKit, "revoked")
 	first.stop()

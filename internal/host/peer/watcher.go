@@ -152,6 +152,9 @@ func (w *Watcher) meet(url string, mirror bool) {
 func (w *Watcher) saw(s Sighting) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if last := w.sightings[s.Address]; last.Key == s.Key && !s.Leading && s.Verdict == "" {
+		s.Verdict = last.Verdict // a server that is stopping gives none, and has not changed its mind
+	}
 	w.sightings[s.Address] = s
 }
 

@@ -83,7 +83,7 @@ func (h *Host) toldRevoked() bool {
 // Shunned reports whether another server has said that this one is revoked, and no phone shows otherwise by talking to it.
 // It then knows of no later revocation or change of kit, so it cannot tell who may read its records.
 func (h *Host) Shunned() bool {
-	shunned := h.toldRevoked()
+	shunned := !h.Locked() && h.toldRevoked()
 	if current, _ := h.currentRole(); shunned && current.core != nil {
 		_ = current.core.peek(func(s *server.Server) { shunned = s.PhonesInTouch() == 0 }) // a core that has stopped has no phones
 	}
