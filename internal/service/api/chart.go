@@ -329,7 +329,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		doubt.Unheard = -1
 	}
 	c.Early = nil
-	if early := read.early(c.Entity); early != nil && c.inUse() {
+	if early := read.early(c.Entity); early != nil && (c.inUse() || c.leftSince(early.Since)) {
 		c.Early = early
 		doubt = c.narrow(doubt)
 	}

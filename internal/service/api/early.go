@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"time"
 	"errors"
 
 	"lifeboat/internal/clinic/abridge"
@@ -42,6 +43,15 @@ func (read reading) early(of event.Entity) (early *server.Early) {
 // inUse reports whether the chart is that of a patient in care or a unit in stock, going by the records that are here.
 func (c *chart) inUse() bool {
 	return c.Records > 0 && (c.Patient != nil && c.Patient.InCare() || c.Unit != nil && c.Unit.InStock())
+}
+
+// leftSince reports whether the patient died or was discharged after a time. Staff still need that chart, for the paperwork.
+func (c *chart) leftSince(since time.Time) bool {
+	if since.IsZero() || c.Patient == nil || len(c.Patient.Stays) == 0 {
+		return false
+	}
+	discharge := c.Patient.LastStay.Discharge
+	return discharge != nil && discharge.At() >= since.UnixMilli()
 }
 
 // narrow limits an early chart, and the doubt about it, to what it rests on.

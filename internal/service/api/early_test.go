@@ -62,4 +62,7 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.await("/api/v1/board?partial", fields{"patients.0.name": "Amal", "patients.0.allergies": "penicillin", "patients.0.standing.state": "gaps"})
 	s.expect(request{path: "/api/v1/charts/patient/in?complete"}, http.StatusServiceUnavailable, nil)
 	s.expect(request{path: "/api/v1/charts/patient/out"}, http.StatusServiceUnavailable, nil)
+
+	s.write(1, line("in", "discharge", `{"outcome":"died"}`))
+	s.await("/api/v1/charts/patient/in", fields{"partial": "true", "early.from_snapshot": "3", "timeline": "died"})
 }
