@@ -40,3 +40,19 @@ That run settled in 270 s, 1.07 times the floor, on four busy cores shared with 
 | Idle | 34 |
 
 Live work takes about a fifth of the air whatever the rebuild does. With no idle air these bytes would take 229 s, or 0.91 times the floor. So 0.75 needs a fifth fewer bytes, and not better scheduling.
+
+## At 67 million events it was not enough
+
+One judged run of the full size had all three changes, and a throwaway probe that read the board four times. It lost nothing, and settled in 1,063 s with the air idle for 195 of them.
+With none idle it would take about 850 s, or 0.87 times the floor. The loop used 331 CPU-s. At 17 million a third of its time went on surveys, which visit every page.
+
+The charts took 260 s. The oldest patient's chart was refused until the last page's essentials came, at 242 s. The other sampled charts then came within 3 s, which says little, as the drill reads the oldest first.
+**We do not know why it was refused.** The standing said that nothing was held back, and the chart's count of missing records stayed the same from 54 s on. That fits a chart which is not in the snapshot,
+with some positions that no volume covers. The run had no log of reasons, so that is a guess. The gain of the second change at 17 million was shown only by its test, and not by another drill.
+
+The board lacked 64 of 505 patients. From reading: it folds the snapshot's charts, and then only 500 more in each step, taking first those that changed last. In a rebuild those are the oldest charts.
+
+## A patient who dies in mid-rebuild
+
+On one seed of three, Ridgeback's charts took 19 s where the others took 8 to 10, and 0.6.0 took 23. The log showed that the engine had the chart ready, and the API would not give it:
+the patient had died during the rebuild, and only a patient in care had an early chart. One who left in the last four hours now has one too.
