@@ -98,7 +98,7 @@ func (p *Person) unawareOf(split *record.Record) func(*record.Record) bool {
 			return true
 		case r.ByOutsider():
 			return false
-		case split.Before(r) && !split.Names(r):
+		case split.Before(r) && !split.Names(r), split.ByOutsider() && split.ListedBefore(r): // it may have waited on its phone
 			return !r.Knew(split)
 		}
 		// An outside system names nothing that it had seen, and a phone lets old observations go.

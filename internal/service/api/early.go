@@ -3,8 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 	"errors"
+	"time"
 
 	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/record"
