@@ -1,18 +1,3 @@
-// Package review decides what becomes of the writing of revoked phones and servers.
-//
-// A stolen phone's writes may be false, and may equally be the only record of a dose. So they go neither into the
-// history nor away: a Queue (this file) holds them until an operator accepts them. A server's revocation admits only
-// what the revoking server knew of, and phones that were away may hold more of its runs, with safe writes among them.
-// A Salvager (salvager.go) fetches those excluded runs. Their valid entries go into the history, and the rest to the Queue.
-//
-// Its invariants:
-//  1. No held event is in any chart until an operator accepts it.
-//  2. An event that was stamped before its phone's revocation was heard of stays in the history, since phones may have
-//     acted on it. It is flagged instead (intruded.go).
-//  3. Review outlives a server. The ids of held events go on the roster, and a phone keeps an excluded run until every
-//     event in it is in the history and safe.
-//  4. A thief cannot fill the server's disk or the phones' rosters. Both are bounded, and what does not fit stays on
-//     the phone that sent it.
 package review
 
 import (

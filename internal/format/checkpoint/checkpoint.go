@@ -1,12 +1,3 @@
-// Package checkpoint is a server's signed statement of what the history was, by which anyone can later tell whether
-// a rebuilt server, a folder or an archive holds the same.
-//
-// Its invariants:
-//  1. A checkpoint speaks only of the positions that it covers. A position never changes its entry, so later writes,
-//     second stamps, late tails and pages that are sealed again leave it true.
-//  2. It stands alone. It carries the kit's certificate of its signer, so it is checked with no site.
-//  3. Its time is a label. Checkpoints are ordered by their names, which no clock can set back.
-//  4. One that a revoked key signed is ignored.
 package checkpoint
 
 import (

@@ -1,8 +1,3 @@
-// Package codec packs runs of entries into few bytes. It is pure, deterministic and safe for concurrent use.
-// The format is in docs/codec.md.
-//
-// Its domain is the entries whose canonical bytes an event.Reader can read. They all come back exactly, and a
-// decoder makes no others, whatever it is given.
 package codec
 
 import (

@@ -1,17 +1,3 @@
-// Package directory is what lets a blank server show a chart before it has the history.
-//
-// A volume says which of some pages each chart is in. With it, a chart is known to be complete once its own pages are
-// back, and those can be fetched first. A snapshot has the entries that care needs of the charts in use, since a
-// few long stays touch hundreds of pages. The counts say how many entries each entity has in some pages, so that
-// if those never come back, the charts that lack anything can be named. Servers make and sign all three, and phones
-// keep them unread.
-//
-// Its invariants:
-//  1. A part speaks only of the positions that it covers. A position never changes its entry, so a part can be old
-//     but never wrong, whatever was written, found or written off later.
-//  2. A volume may list a chart in a page that it is not in, which costs a fetch. It never leaves one out.
-//  3. A part is derived. It is no copy and fills no position, and losing one costs only time.
-//  4. A part that a revoked key signed vouches for nothing.
 package directory
 
 import (

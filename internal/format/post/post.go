@@ -1,11 +1,3 @@
-// Package post is the form in which a write reaches colleagues' screens while there is no server.
-//
-// A post is one write under its author's signature:
-//
-//	post = Ed25519 over (the site's key ‖ the write's canonical bytes) ‖ those bytes
-//
-// A stretch has one signature for many writes, so nobody can pick one chart's writes out of it. A post can be passed on alone.
-// It is only ever shown. It is no copy of the write, and no server takes one.
 package post
 
 import (

@@ -1,19 +1,3 @@
-// Package share turns a closed page into erasure-coded shares, of which any few bring it back and one tells nothing.
-//
-// A page is coded as two blocks: its index with its essential bodies, and its other bodies. A block is first wrapped
-// so that it can be read only whole (wrap.go), and then cut into K pieces. A symbol is a sum of those pieces over
-// GF(256), with coefficients that follow from a phone's number and the symbol's own (code.go). So any server can make
-// any phone's symbols, with no record of them, and any Enough symbols of a block return it, whichever phones had them.
-//
-// A share is one phone's first symbols of one block. It shrinks by dropping symbols from its end, which takes no
-// arithmetic, and the server's signature on it survives that (proof.go).
-//
-// Its invariants:
-//  1. Nothing here proves history. A decoded run is checked against its seal like any other, so a share's own proof is
-//     needed only to find which phone was wrong, and need not cross the air until then.
-//  2. A block is named by its seal. A page that is sealed again has other bytes, and the two seals' symbols never mix.
-//  3. The key that hides a block can be had only from all of it. So there is no key to lose with the kit, and too few
-//     symbols tell nothing.
 package share
 
 import (

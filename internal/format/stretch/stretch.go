@@ -1,14 +1,3 @@
-// Package stretch is the form in which one phone's writes travel and wait on other phones while there is no server.
-//
-// A stretch is consecutive writes of one boot. Their author hashes them into a chain, and signs only the chain's last value:
-//
-//	head(n)   = event.Link(head(n-1), SHA-256('W' ‖ the canonical bytes of write n))
-//	signature = Ed25519 over [the site's key, the id of the last write, head(last)]
-//
-// A stretch carries the head from before its first write, so it can be checked with no earlier write at hand. An author may
-// begin a chain at any write, from a head of zeros. Where one stretch goes on from another, anyone can join the two and keep
-// only the later signature. A holder thus stores two thousand writes under one signature, though each came with its own.
-// Where the author began a new chain, the joined stretch keeps the earlier signature too, in a Break.
 package stretch
 
 import (

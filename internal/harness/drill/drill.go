@@ -1,5 +1,3 @@
-// Package drill starts a whole site, plays a history, applies faults, and judges what the last server holds against
-// the drill's own record of what each phone wrote and was told.
 package drill
 
 import (

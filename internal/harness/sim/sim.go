@@ -1,5 +1,3 @@
-// Package sim plays stories on a simulated site. The servers and phones are the product's own; the network, the
-// disks and the clocks are not. One goroutine runs everything, so a story and its seed always play the same way.
 package sim
 
 import (

@@ -1,8 +1,3 @@
-// Package peer lets a site's servers learn, at first hand, which of them is stamping.
-//
-// A server posts its signed claim to another's Path, and is answered with that one's. The answer is signed
-// together with the TLS connection's binding, so it cannot be replayed or relayed. The posted claim is not, so it
-// counts only as an introduction: the receiver asks at that address for itself.
 package peer
 
 import (

@@ -1,8 +1,3 @@
-// Package archive is one file with all that a fingerprint covers, which an outsider can check against a checkpoint.
-// docs/checkpoints.md has the format, and scripts/check-archive.py is a second checker that shares no code with this.
-//
-// The checkpoint is the proof: its fingerprint fails if any covered entry differs. It cannot say which. So an archive
-// ends with each chart's count and fingerprint, signed by the server that wrote it, and those name the chart.
 package archive
 
 import (

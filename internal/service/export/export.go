@@ -1,4 +1,3 @@
-// Package export writes a site's history for other systems: as JSON Lines, CSV or FHIR R4.
 package export
 
 import (

@@ -1,8 +1,3 @@
-// Package handover is the file in which a phone that cannot come sends all that it holds. It builds for a browser.
-//
-// Only the site's servers can read it (lock.go), even a replacement that the phone has never met. The phone signs it, since its outbox has
-// no seal. It is a stream of records, so that a server needs little memory however much the phone holds.
-// docs/handover.md gives the format.
 package handover
 
 import (

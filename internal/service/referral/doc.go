@@ -1,5 +1,5 @@
 // Package referral sends one patient's record to another site, as an encrypted and signed file. The server and the app
-// both use it. docs/referrals.md describes it for staff, and gives the file's format.
+// both use it. docs/clinical-rules.md describes it for staff.
 //
 // It keeps these invariants:
 //
@@ -8,4 +8,11 @@
 //  3. Nothing is written until the whole file has been decrypted and its signature checked.
 //  4. Each record that is taken in names its origin, and is written once however many files bring it.
 //  5. A file never opens an order, and never writes on the chart of a different person who has the same wristband number.
+//
+// # The file
+//
+// A file is `lifeboat referral 1\n`, a 24-byte nonce, a NaCl secretbox, and the SHA-256 of all that. The code is 100 random
+// bits, and the key is the SHA-256 of the first line and the code. The box has, in CBOR, the contents as deflated JSON, the
+// site's key, the signer's key with its certificate if the signer is a server, and the signer's on the site's key and the
+// contents. contents.go has their fields. The limit is 16 MiB.
 package referral

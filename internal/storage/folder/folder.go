@@ -1,11 +1,3 @@
-// Package folder knows what is in the data folder of a server or a phone.
-//
-//	server:  identity  store/  shelf/  summaries/  new (until the site's first term)  control (while it runs)
-//	phone:   phone/  port
-//
-// Its invariants:
-//  1. Every record is encrypted before it is written, under a key that is durable or can be derived again.
-//  2. A wrong or missing key is an error, and is never taken for damage, which would be cleared away.
 package folder
 
 import (

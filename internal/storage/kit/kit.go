@@ -1,5 +1,3 @@
-// Package kit holds a site's root secret and all that follows from it: the site's key, its TLS
-// authority, the key of its encrypted copies, and the identities of its servers.
 package kit
 
 import (

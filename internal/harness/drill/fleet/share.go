@@ -1,5 +1,3 @@
-// Package fleet runs many drills across many machines. Every machine is given the same plan, list of hosts and start
-// time, and plays its own share by the clock. Only the product's own links join them. Merge judges what they report.
 package fleet
 
 import (

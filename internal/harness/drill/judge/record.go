@@ -1,5 +1,3 @@
-// Package judge holds a drill's own record of what phones wrote and were told against what a server ends up with.
-// It takes nothing on the product's word, and shares no code with the parts that order, recover or list history.
 package judge
 
 import (

@@ -1,4 +1,3 @@
-// Package scenario describes a drill: the site, its radio, its workload and a timeline of faults.
 package scenario
 
 import (

@@ -1,5 +1,3 @@
-// Package check holds a simulated site to Lifeboat's promises. It keeps its own record of what was written, told,
-// stored and lost, and shares no logic with the servers and phones that it judges.
 package check
 
 import (

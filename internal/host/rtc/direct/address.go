@@ -1,5 +1,3 @@
-// Package direct is what both ends of a WebRTC-direct link must agree on: how a hub's address is written, how messages
-// are framed, and what ties a proof to one link. It builds for a browser, so it imports no network code.
 package direct
 
 import (

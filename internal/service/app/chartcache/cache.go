@@ -1,10 +1,3 @@
-// Package chartcache files a phone's history by chart. The engine keeps it by position, in pages that are slow to decode
-// and each hold a little of every chart, and keeps only the recent ones.
-//
-// So a chart comes from two sources. The server gives what care needs of it, however old, and the engine's runs add
-// what is new. The server's list of charts in use says when those two have left something out.
-//
-// Everything here can be made again from the engine's store and the server. None of it counts as a copy.
 package chartcache
 
 import (

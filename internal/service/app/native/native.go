@@ -1,11 +1,3 @@
-// Package native runs the phone app outside a browser: the engine of package app on a real disk and real sockets, with the
-// same screens served on a loopback address. docs/shell.md says how a platform's own program drives it.
-//
-// These invariants hold:
-//
-//  1. One site is open at a time: the one that the settings name. The others' folders stay as they were left.
-//  2. The engine does all its work with no screen open, erasing a retired phone included.
-//  3. Nothing on the loopback address answers without the secret, which is new at each start and is never stored.
 package native
 
 import (

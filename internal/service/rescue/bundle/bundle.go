@@ -1,5 +1,3 @@
-// Package bundle is all the records on one phone, without its key, as one file. It builds for a browser,
-// whose store cannot be read from outside.
 package bundle
 
 import (

@@ -1,4 +1,3 @@
-// Package cryptstore encrypts the values of a store. Keys and lengths stay readable.
 package cryptstore
 
 import (

@@ -1,5 +1,3 @@
-// Package diskstore keeps a store in a folder, as a log of checksummed records, and a file cache as encrypted files.
-// An idle store has one open file and no goroutine. docs/storage.md has the format.
 package diskstore
 
 import (
