@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws how much of the history comes back against the phones that answer, from the CSV files of bench/draws.
 
-Usage: bench/plot_draws.py TITLE LABEL=FILE... > docs/enough-phones.svg
+Usage: bench/plot_draws.py TITLE LABEL=FILE... > journal/enough-phones.svg
 A label that starts with "essentials" is drawn from the file's column for those.
 """
 

@@ -1,6 +1,3 @@
-// Check holds Lifeboat to its promises from the outside. It shares no code with the product: it runs the
-// binary, records what clients sent and were told while things fail, and judges that record.
-// See docs/independent-check.md.
 package main
 
 import (

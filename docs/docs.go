@@ -5,5 +5,5 @@ import _ "embed"
 
 // Card is the page that says what to do when the server has died.
 //
-//go:embed server-has-died.md
+//go:embed guide/server-has-died.md
 var Card []byte

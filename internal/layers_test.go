@@ -1,4 +1,4 @@
-// Package internal_test holds the source to the layers in docs/code-map.md.
+// Package internal_test holds the source to the layers in docs/internals/code-map.md.
 package internal_test
 
 import (
@@ -104,7 +104,7 @@ func layerOf(folder string) layer {
 
 func faultsOf(own layer, file *ast.File) (faults []string) {
 	if own.name == "" {
-		return []string{"its package is in no layer: add it here and to docs/code-map.md"}
+		return []string{"its package is in no layer: add it here and to docs/internals/code-map.md"}
 	}
 	for used := range ast.Preorder(file) {
 		name := nameOf(used)

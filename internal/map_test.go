@@ -10,7 +10,7 @@ import (
 
 func readMap(t *testing.T) string {
 	t.Helper()
-	text, err := os.ReadFile("../docs/code-map.md")
+	text, err := os.ReadFile("../docs/internals/code-map.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,7 +24,7 @@ func TestTheMapNamesEveryPackage(t *testing.T) {
 	for _, file := range files {
 		name := filepath.Base(filepath.Dir(file))
 		if !seen[name] && !strings.Contains(text, "`"+name+"`") && !strings.Contains(text, "/"+name+"`") {
-			t.Errorf("docs/code-map.md does not name %s", filepath.Dir(file))
+			t.Errorf("docs/internals/code-map.md does not name %s", filepath.Dir(file))
 		}
 		seen[name] = true
 	}
@@ -38,7 +38,7 @@ func TestEveryFileOnTheMapExists(t *testing.T) {
 			found = found || len(matches) > 0
 		}
 		if !found {
-			t.Errorf("docs/code-map.md names %s, which does not exist", quoted[1])
+			t.Errorf("docs/internals/code-map.md names %s, which does not exist", quoted[1])
 		}
 	}
 }

@@ -39,3 +39,16 @@ Now a phone's arrival, or any of its messages about the log, starts a round at o
 
 Counting copies only once a minute saved the loop work, and lost data: six phones retired together and erased a block before the server noticed. A retirement now waits for the log, and any
 change to the roster has the copies counted again.
+
+## Its size beside the history
+
+An entry takes about 2.3 bytes. These are one copy of the log against one of the history, from `go test ./internal/harness/drill/workload -run '^$' -bench AccessLogSize`.
+The readings are modelled: each carer opens the chart for every write, and looks at one more.
+
+| Site | Entries for each record | Log, as a share of the history |
+| --- | --- | --- |
+| 180 phones, 400,000 records a day | 0.31 | 3.3% |
+| 180 phones, 150,000 records a day | 0.45 | 4.9% |
+| 12 phones, 2,000 records a day | 0.34 | 3.9% |
+
+A site that reads much more than that has a larger log. A phone gives it at most 4% of its budget, and no more once it is nearly full. Once the phones have no room, new entries stay on the server and its spares, and count as `unsafe`.

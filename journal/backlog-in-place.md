@@ -3,7 +3,7 @@
 ## The problem
 
 After two days with no server, 0.6.0 put 82 MB on the air, and settled in 72 s. With copies between phones that became 111 MB and 85 to 102 s,
-though six phones now held each write. [The manual](../docs/backlog.md) has the design that came of this, and why it is safe.
+though six phones now held each write. [The manual](../docs/internals/protocol.md#writes) has the design that came of this, and why it is safe.
 
 Unless a figure is said to be from a quiet machine, it is one run on five cores of a machine at a load of 80 to 160. Trust its bytes, and not its seconds.
 
@@ -81,3 +81,24 @@ A one-day outage with a quarter of the history settled in 28.6 s with 27.9 MB, a
 - **Holders' CPU is on the critical path.** Five phones compress all of a twenty-minute backlog. No real phone has been timed at that.
 - **The charts in use first.** A signature covers a whole chain, so a holder cannot prove a selection. And only the whole index shows that a chart lacks nothing.
 - **Stable crews.** In skipped time, an author's consecutive writes often end on different holders. We did not find out whether real time does the same.
+
+## Why each invariant still holds
+
+An outline changes how a run reaches a keeper, and nothing else. What the keeper stores, acknowledges and later reports is an ordinary sealed run.
+
+| Invariant | Why it holds |
+| --- | --- |
+| 3, indexes first | A holder is sent outlines only with the index of every earlier entry that three phones have not acknowledged and that it lacks. It takes the message whole or not at all. The server never counts an outline as given until it is acknowledged, since the holder may fail to make it. An author gets positions with no index only once they are safe, and all before them named. |
+| 4, roll call | An author is heard only when the server holds every write that it listed, whoever brought it. The author's own report is still needed. |
+| 5, once | A write from a holder is looked up by id, like one from its author. |
+| 6, order | A connected author's writes are stamped in the order of its list, from one source at a time. |
+| 7, seals | The holder checks the run that it made against the seal. One that carries other bytes under the same id fails that check, and keeps nothing. |
+| 8, releases | `Taken` deletes nothing, and is forgotten with the connection. An author drops a write only on `Safe`, and a holder a stretch only on `DropCarried`. |
+
+| The second server is lost | The third finds |
+| --- | --- |
+| Before any holder has stored the run | No trace of those positions, unless their index was sent. The author and every holder still have the writes. |
+| After one or two have | The run, on a holder that reports it, and the index of all before it. If those holders are away, the writes are stamped again, and go back to their first place when the run comes. |
+| After three have | The same, and the write outlives any two phones. |
+
+A run that a holder has made takes about 60 bytes a write, where a page takes 21. So a third server that starts before the next syncs has more to fetch.

@@ -126,5 +126,5 @@ for the margin: the model won by 4%, and took 20 µs an event to decode. Two gue
 
 ## Checks
 
-The format was written down in `docs/codec.md`, and a throwaway decoder in Python, following that page, decoded every modelled
+The format was written down in `internal/format/codec/doc.go`, and a throwaway decoder in Python, following that page, decoded every modelled
 test vector. The three fuzz targets ran for four minutes each (1.7 million, 1.0 million and 56,000 inputs) and found nothing.

@@ -6,7 +6,7 @@ At six weeks the board, CSV, FHIR and `missing` each passed a server's 1 GiB. La
 Any reader of a very long chart could do the same: the board's fold, a phone's request, the list of charts in use, the directory, and `in_care`.
 
 All figures are single runs on 32 shared cores at a load of 50 to 150, where one binary's CPU time varies by a tenth or more. The history is the drill's `six-weeks`
-on seed 77. [The manual](../docs/reads.md) has today's figures and the method.
+on seed 77. [The manual](bounded-reads.md#exports-gaps-and-long-charts-measured) has today's figures and the method.
 
 | | Before | After |
 | --- | --- | --- |
@@ -74,3 +74,58 @@ A limit for the whole process would slow a larger site's rebuild, so one is set 
 - The server kept its last 200 lists of charts in use. Here a list has 62,314 lines, so by arithmetic ten minutes of one open app would have taken 1.3 GB. They are now bounded by their lines.
 - A board that was given up after its minute went on folding, and answered 503 after 113 s.
 - One phone's handover is linear in memory, and not quite in CPU: a write costs twice as much at a million as at 50,000. At a million, a third of a profile is the store compacting a folder that is over its budget. We left that.
+
+## Exports, gaps and long charts, measured
+
+These were measured on release 0.6.0 or before, once each, at a load of 50 to 150 on 32 cores. Go by CPU time and memory: elapsed times are up to twice those of a quiet machine.
+Memory is the server's peak resident size. The six weeks' CSV and FHIR were timed before a change that took 14% and 7% off those of three days.
+
+| Read | Three days: CPU, s | MiB | Six weeks: CPU, s | MiB | First output at six weeks, s | Size |
+| --- | --- | --- | --- | --- | --- | --- |
+| `status`; `missing` with no gaps | under 0.1 | 46 | 0.1 | 244 | under 0.1 | |
+| `export` | 2.0 | 156 | 31 | 654 | 0.04 | 7.0 GB |
+| `export --format csv` | 14 | 135 | 241 | 651 | 1.3 | 8.1 GB |
+| `export --format fhir` | 35 | 218 | 746 | 655 | 1.0 | 40 GB |
+| Six exports and nine lists at once, for 30 s; two exports are refused | 34 | 362 | 56 | 652 | 5.1 at most | |
+| `verify`, in its own process | | | 82 | 106 | At its end, after 44 | |
+
+| With 15.7 million entries missing | CPU, s | MiB | First output, s |
+| --- | --- | --- | --- |
+| `missing` | 4.2 | 280 | 6.7 |
+| `missing --json`, which reads every patient for `in_care` | 22 | 384 | 4.7 |
+| `gaps?limit=10` | 3.4 | 372 | 3.6 |
+| The console's full list, `GET missing` | 24 | 383 | 11 |
+
+| A patient with 500,000 readings | Elapsed | CPU, s | MiB |
+| --- | --- | --- | --- |
+| Three `?last=10` at once | 1.2 s | 1.9 | 128 |
+| The whole chart, 117 MB | 2.7 s | 2.2 | 107 |
+| Another's chart of 2,000, alone | 17 ms; 43 at p99 | | |
+| The same, while the long one is read without pause | 27 ms; 92 at p99 | | |
+
+| Writes that one `phone run` takes with no server, and then hands over | 52,000 | 127,000 | 252,000 | 502,000 | 1,002,000 |
+| --- | --- | --- | --- | --- | --- |
+| The phone's CPU, µs a write | 35 | 39 | 43 | 59 | 68 |
+| The phone's peak memory, KiB a write | 2.1 | 1.7 | 1.7 | 1.8 | 1.9 |
+| The server's CPU, µs a write | 15 | 14 | 14 | 16 | 14 |
+
+Six weeks has 49,422 patients.
+
+| Read | Elapsed, s | CPU, s | Longest wait for progress or a part, s |
+| --- | --- | --- | --- |
+| `export --format patients`, 12 MB | 11 | 27 | 0.1 for the first rows |
+| [A question](../docs/reference/api.md#questions-across-patients): one donation | 0.3 | 0.4 | |
+| One drug in one hour | 5.2 | 15 | 1.3 |
+| One drug for all time, until the console has its 2,000 | 0.6 | 1.7 | |
+| A carer with no records, for all time | 43 | 112 | 1.3 |
+| A list of 5,000 new patients, understood | 0.4 | 0.3 | |
+
+```sh
+lifeboat drill bench/scenarios/six-weeks.json --seed 77 --site sites    # stop it once it has prepared the site
+bench/reads.py ./lifeboat site sites/site-*/servers/A --url https://127.77.0.1:7443
+bench/reads.py ./lifeboat across sites/site-*/servers/A --url https://127.77.0.1:7443
+bench/reads.py ./lifeboat long 500000
+```
+
+The script uses the real commands and HTTPS, on a server with two workers. The drill's folders have no phone awake, so their reads are `?partial`.
+Three days is a site of 1.2 million events. The folder with gaps is that of six weeks, with all but its last 40 runs cut down to their indexes and essential bodies.

@@ -30,8 +30,8 @@ A second model, which wrote none of these changes either, read those from 55ac19
 | --- | --- |
 | `TestMergingASlipFromTheLastStayBeginsNoOther` (N390) | **Looser, and justified.** The case of a discharge with no time was not wrong. It became N394's expected failure when its fix was undone for hiding a red patient, as step 3 allows, and a new case holds that return. But the expected failure tries only a triage, and only the chart: the drug order and the boards' list are no longer checked for it, and the README's row names no order. |
 | `TestADeathWithDetailsToComeOrANumberedStatusIsNotBroughtIn` (N385) | Stricter. Every case is kept, and five are added. No other existing test or checker changed. |
-| `docs/identity.md`, a merged tag | Narrower, for N390's fix. Its cost is a case of N393. It does not say that "dated in the stay that ended" needs a discharge with an `at` (N394). |
-| `docs/identity.md`, a mended discharge | Stricter, but "however the patient came back" promises more than holds while N393 is open. |
+| The manual on identity, a merged tag | Narrower, for N390's fix. Its cost is a case of N393. It does not say that "dated in the stay that ended" needs a discharge with an `at` (N394). |
+| The manual on identity, a mended discharge | Stricter, but "however the patient came back" promises more than holds while N393 is open. |
 | The first reader's tests (c247475c, 07788dd2) | Stricter: they only add checks. The slow disk's test is the deleted one, byte for byte. The test of `phone run` asks that the split's term is in `seen`, not how far. |
 | The README's known issues | Each of the 23 rows names a test that is expected to fail under its id, N33's as a `todo`. No Go test is marked under another id. |
 

@@ -1,7 +1,7 @@
 # Changing the kit
 
 **The problem.** A kit is a sheet of paper in a place that gets looted. Whoever had it could make servers for ever, and the only answer was a new site.
-The unlock secret followed from it too, so a phone that was revoked and kept offline opened any server that was stolen later. [The manual](../docs/changing-the-kit.md) has the result.
+The unlock secret followed from it too, so a phone that was revoked and kept offline opened any server that was stolen later. [The manual](../docs/guide/changing-the-kit.md) has the result.
 The options that lost were argued, and not built.
 
 ## How anything comes to trust a new kit

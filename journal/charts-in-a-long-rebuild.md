@@ -56,3 +56,16 @@ The board lacked 64 of 505 patients. From reading: it folds the snapshot's chart
 
 On one seed of three, Ridgeback's charts took 19 s where the others took 8 to 10, and 0.6.0 took 23. The log showed that the engine had the chart ready, and the API would not give it:
 the patient had died during the rebuild, and only a patient in care had an early chart. One who left in the last four hours now has one too.
+
+## The whole rebuild, measured for 0.7.0
+
+`lifeboat drill bench/scenarios/long-mission.json` rebuilds 67 million events, with 1,200 enrolments. It takes 45 minutes and 80 GB of memory, with its disks in memory.
+In one run on a loaded machine, every promise held and no write was lost.
+
+| Measure | Now | Target |
+| --- | --- | --- |
+| Settled | 1,063 s, which is 1.09 times the floor | 0.75 times; [these bytes allow](../journal/charts-in-a-long-rebuild.md) about 0.87 |
+| Charts in use | 260 s | 6 s |
+| The board, with `?partial` | It lacked an eighth of the patients at 254 s, and said that charts were unread | 6 s |
+| Peak memory | 976 MiB | 600 MiB |
+| Every write to stamped; to safe, p99 | 0.7 s; 2.7 s | |

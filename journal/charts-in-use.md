@@ -90,3 +90,16 @@ that does not show 2 s to be met. Nothing here made opening quicker.
   was cut off before its 400 s of traffic had ended. With amounts parsed once, and a long chart's doses waiting up to 12 s for their line, 200 s of traffic took 2.2 s. I did not time those two apart.
 - **Scope.** The engine no longer cuts pages down to the ward. That had been kept so that an offline write could claim an old move, which the chart now does.
 - **Drawing.** The board was drawn again for every run that was filed, whether or not a line had changed. Stopping that showed no gain.
+
+## Catching up, measured
+
+One run each of `web/test/speed/closed.js`, in Chromium on loopback, on a busy 32-core machine.
+
+| Case | Result |
+| --- | --- |
+| Joining a site of 591,000 events, until the board is the server's | 10.5 s |
+| Opening after 591,000 more | 17.5 s |
+| Open for 15 minutes at 60 writes a second, among 22 phones | 756 MB written an hour, and 8% of a core |
+| The same among 4, where it keeps copies of most writes | 716 MB, and 10% |
+
+Most of that is the saves of the charts, which are minutes apart, so shorter runs can show half as much.

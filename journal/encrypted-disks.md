@@ -1,7 +1,7 @@
 # Encrypted disks
 
 **The problem.** A review (by a model) found a clinical note with `grep` on the disks of a server, a command-line phone and a browser. Field hospitals are looted.
-The cure must not give anyone a new way to destroy records, make care wait, or need a person at a restart. [The manual](../docs/encryption.md) has the result.
+The cure must not give anyone a new way to destroy records, make care wait, or need a person at a restart. [The manual](../docs/guide/thefts.md) has the result.
 
 ## Where to encrypt
 

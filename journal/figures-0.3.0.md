@@ -11,7 +11,7 @@ The backlog is the 72,000 writes that phones took while there was no server.
 ## Targets
 
 Three runs of each case, on 0.3.0; [Method](#method) gives the commits. Every drill also checked every promise, and all held.
-[The drill](../docs/drill.md#the-results) defines the measures.
+[The drill](../internal/harness/drill/doc.go) defines the measures.
 
 | Case | Measure | Target | Median | Worst | Verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -98,7 +98,7 @@ The target allows `ten-times` 39 s. The server used 147 s of CPU, which is 37 s 
 traffic took 64% (80) of the busiest channel's airtime just before the fault.
 
 With no limit, pages arrive whole and wait to be decoded, so the essentials are not in until the end. That case ran while its machine was slowing: against the `no-limit` runs made just
-after it, the ratio is 11.2. [Fleets](../docs/fleet.md) covers separate machines and larger sites.
+after it, the ratio is 11.2. [Fleets](../docs/internals/testing.md#fleets) covers separate machines and larger sites.
 
 ## Method
 
@@ -124,7 +124,7 @@ bench/plot.py < out/ridgeback-9711.json > docs/rebuild.svg
 | Machines | Virtual, with 32 AMD EPYC cores, Linux and Go 1.26. The server is pinned to 2 of its drill's cores (4 in `ten-times`), which the phones may also use. |
 | Seeds | Nothing was tuned on them, though trials also used 9501. |
 | Disk | tmpfs, with 5 ms added to each of the server's syncs. |
-| Channel | [Emulated](../docs/scenarios.md), over loopback. No real radio or phone was measured. |
+| Channel | [Emulated](../internal/harness/drill/scenario/doc.go), over loopback. No real radio or phone was measured. |
 | Reference size | Estimated from a sample of the lines, except for `synthea`. `--exact-floor` compresses them all. |
 | `charts` | `BenchmarkReads` in `internal/service/api`, with `-cpu 2`: the HTTP handler of a server with 1.2 million events, with no network. Each p99 is of 640 reads or more. |
 

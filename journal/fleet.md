@@ -18,7 +18,7 @@ for settling was too short in five runs, which the reports show as `phones_unset
 **Digests instead of the drill's judge.** That judge wants every write and the whole export in one process. We
 considered having each phone's machine fetch the export, and did not build it: at 13 million lines, that is gigabytes
 for each machine. A count and a rolling digest for each boot needs no exchange at all. It also checks less, and
-[the manual](../docs/fleet.md) says what.
+[the manual](../docs/internals/testing.md#fleets) says what.
 
 **History in turns.** At first every phone handed over a batch each second. Each receipt carries the index of all that
 is not yet on three phones, so 180 writers multiplied the traffic: Ridgeback's server had 664,000 events and 3.0 GiB
@@ -69,7 +69,7 @@ not share patients with the others. The plans now allow 200 s for the history an
 ## The fleet on 1,000 machines
 
 The same plan and seed ran on 0.2.0 (6ab6c79), first with 100 machines and then with 1,000, of which four had four cores.
-[The manual](../docs/fleet.md#what-has-been-run) has the result. It broke no promise, and showed no new fault.
+[The manual](fleet.md) has the result. It broke no promise, and showed no new fault.
 
 - Fifty machines were cut off for about a minute, from just before the first servers died. Ten were destroyed, with 698 phones lost in all, drawn losses included. Twenty lost their power.
 - Four sites ended with five entries listed as gaps, and 585 writes went with their phones. The judge allows those only where the promises do.

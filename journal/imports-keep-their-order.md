@@ -8,7 +8,7 @@ record that had named the old one. A sealed record cannot be rewritten, sixteen 
 
 ## The design
 
-The record that moves carries what is needed, in [notes](../docs/formats.md#fields), and the others stay as they were written.
+The record that moves carries what is needed, in [notes](../internal/model/event/doc.go), and the others stay as they were written.
 
 - **Its former positions.** `Saw` accepts any of them.
 - **Its place,** if that is not its position. `core/order` applies it, so the history, exports and every chart agree. A late record goes just after all that its site had stamped before it.

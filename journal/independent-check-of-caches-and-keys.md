@@ -1,6 +1,6 @@
 # An independent check of backlogs, keys, caches and early charts
 
-A model that wrote none of Lifeboat held real processes to [the promises](../docs/promises.md), on four builds from 037f0d41 to 0399f0e5. The verdicts are model-labelled.
+A model that wrote none of Lifeboat held real processes to [the promises](../docs/internals/promises.md), on four builds from 037f0d41 to 0399f0e5. The verdicts are model-labelled.
 It recorded what clients sent and were told, while servers and phones were killed, frozen, cut off, and restarted on old or empty disks. The scripts are not in this repository.
 
 No promised write was lost, doubled, altered or reordered, and no chart was falsely called complete. The check found [two faults](#faults).

@@ -183,7 +183,7 @@ survivor against the next boot is therefore unchecked. The commit came with no t
 
 ## Reading the promises line by line
 
-Each sentence of the README and `docs/promises.md` was matched to a test, or listed in the manual as having none. Three figures had none, and tests were written for them.
+Each sentence of the README and `docs/internals/promises.md` was matched to a test, or listed in the manual as having none. Three figures had none, and tests were written for them.
 
 - The 512 remembered forms and the 1.5 s to open a term both held. The second is true of a server's first term: one that is fenced again and again backs off, for up to 16 s.
 - "A stamp's time never goes back" **failed** on e001b5a. With a running server's clock set back three hours, its next stamp was three hours earlier, since only times
@@ -428,7 +428,7 @@ Two failures that had been reported did not come back in 200 seeds of each story
 
 This check itself added two excuses to the simulator, which nobody else has reviewed:
 
-- Seeds 7200056 and 7205388: a copy of a phone connects just after the original, which has not restarted since the copy was made. That is a limit in `docs/whole.md`.
+- Seeds 7200056 and 7205388: a copy of a phone connects just after the original, which has not restarted since the copy was made. That is a limit under promise 4.
 - Seed 7230254: with eight of eleven phones lost, a spoiled share failed its proof for one server, and its sound part decoded for the next. Two servers may differ only if the first has a gap and a share is spoiled.
 
 ### Runs
@@ -480,7 +480,7 @@ Each was replayed on the commit where it failed, with only the one change. A sto
 | 7232123, 7232179 | The sheet named for an unread run. Both fail without 08ed1f6 and pass with it. |
 | 7234062 | The checker dated a second stamp's copy from the excluded first. It now dates each stamp. |
 | 7233198 | One server took all of a spoiled share and refused it. The other needed only its first 61 symbols, which were sound. |
-| 9403994 | An early chart's `all_since`, after every phone's clock went back an hour. That is a limit in `docs/directory.md`. |
+| 9403994 | An early chart's `all_since`, after every phone's clock went back an hour. That is a limit in `internal/format/directory/doc.go`. |
 | 9605738 | The checker. A phone was released from a run, undertook it again, and then lost it to a cut budget. It had stored nothing new, so the release was thought to stand. It passes once an acknowledgement ends a release. |
 
 ### Tests that were changed after the first check
@@ -489,7 +489,7 @@ Each was replayed on the commit where it failed, with only the one change. A sto
 | --- | --- |
 | Two servers may differ if a share is spoiled | **No**: it turned off the whole comparison. Now they may differ only at that share's positions. |
 | Wrong clocks excuse an early chart's ordinary records | **No**: it also excused charts that state no time. Now it does not. |
-| A copy that passes for a restart | It is the limit in `docs/whole.md`, and lasts for that server's term. Judged by reading. |
+| A copy that passes for a restart | It is the limit under promise 4, and lasts for that server's term. Judged by reading. |
 | A spoiled share anywhere excuses the check that lost copies are made again | Broader than it need be, as is the older excuse for rot. Left. |
 | Copies that fill the channel, in `deliver_test.go` | It had lost its upper bound, and has it again. |
 | The pacer's queues: 100 to 120 ms, 150 to 200, 100 to 130, and 30 to 50 for a dozing phone | **Looser**, in e362f50, whose subject does not say so. They followed its depth from 2.1 to 2.3. They bound speed, with no fault in play, and were left. |
@@ -544,7 +544,7 @@ was, and fresh schedules were played, since reading had passed several of these 
 
 | Excuse | Now |
 | --- | --- |
-| Any wrong clock excuses all of an early chart's ordinary records (c2ebd11, 4a6b969) | Only a stamp that a later one of its term precedes in time, which is the limit in `docs/directory.md` |
+| Any wrong clock excuses all of an early chart's ordinary records (c2ebd11, 4a6b969) | Only a stamp that a later one of its term precedes in time, which is the limit in `internal/format/directory/doc.go` |
 | Any wrong clock excuses a write that is put before a safe one | Only a server whose clock was behind an earlier server's |
 | An erasure releases all of a phone's symbols | Only those that it names |
 | Symbols may go with no release while the block has plenty | They need a release |
@@ -553,7 +553,7 @@ was, and fresh schedules were played, since reading had passed several of these 
 
 | Excuse | Why |
 | --- | --- |
-| A copy of a phone that passes for its restart (c6d37df) | The two send the same bytes. It is a limit in `docs/whole.md`. |
+| A copy of a phone that passes for its restart (c6d37df) | The two send the same bytes. It is a limit under promise 4. |
 | An override, a confirmation, a revoked server or three forgetful phones excuse an unlisted phone, or an act | The argument for `whole` needs none of those, and says so. |
 | An enrolment by override may be lost with its server | It is `pending` until three phones hold it. |
 | A second stamp is owed from when it was held, not from the void first (064cf76) | Nothing could serve the void one. A plant shows that it is still owed. |

@@ -64,7 +64,7 @@ because the server waited for both layers. They now do, where the whole page is 
 
 ## What the drill got wrong
 
-[The figures](../docs/enough-phones.md) come from full-size sites. We first scaled everything down by eight, pages too. A phone of the earlier design
+[The figures](keeping-shares.md#how-many-phones-proved-enough) come from full-size sites. We first scaled everything down by eight, pages too. A phone of the earlier design
 then held 4.3% of two weeks, where its budget suggested about 8%, so we dropped that.
 
 - **The last tail was not compressed.** A fast-forwarded history sends what a page will replace as it is. Nothing replaces the last tail, and its 2.5 MB pushed every readable page off

@@ -110,3 +110,63 @@ rebuilt everything from three phones. `TestWholeCopiesGiveWayToSharesWithNoMomen
 ## What it costs the drill
 
 Coding was 3.9% of the processor while Ridgeback's history was prepared (20 s of `perf`). Cutting the ward phones' slices was 47%.
+
+## How many phones proved enough
+
+These drills used seeds that nothing was tuned on, virtual machines of 8 cores, and builds between 0.4.0 and 0.5.0. The sites write 400,000 events a day at 180 phones.
+
+A quarter of the staff leave each week with no word, and are replaced. All sites but that of 6 phones work in two shifts, whose phones are away between them.
+The server dies at 03:00. The drill tries 100 drawn sets of k counted phones against their disks. It then loses every phone but one such
+set, and rebuilds from that. No draw fell short, and every rebuild kept every promise.
+
+| Site | k | Target | For the essentials | Rebuilds, each from another set | Seed |
+| --- | --- | --- | --- | --- | --- |
+| 64 MB, 3 days | 5 | 5 | 5 | 3 | 7221 |
+| 64 MB, 2 weeks | 5 | 6 | 5 | 3 | 7226 |
+| 64 MB, 6 weeks | 13 | 20 | 7 | 1 | 7228 |
+| With 300 photos a day, 3 days | 5 | 5 | 5 | 3 | 7224 |
+| With photos, 2 weeks | 5 | 8 | 5 | 3 | 7227 |
+| With photos, 6 weeks | 17 | 22 | 9 | 1 | 7213 |
+| 16 MB, 2 weeks | 17 | 28 | 9 | 3 | 7225 |
+| 16 MB, 6 weeks | 52 | 86 | 26 | 3 | 7215 |
+| 6 phones of 64 MB, 6 weeks | 2 | 2 | 2 | 3 | 7222 |
+| 12 phones of 64 MB, 6 weeks | 2 | 2 | 2 | 3 | 7223 |
+
+- Photos are [apart from k](large-bodies.md): k phones returned few of them.
+- A 16 MB phone keeps about seven hours readable. That is less than has closed since the day shift left, so the last ten hours need more
+  phones, or the night's. `promised_until` says so.
+
+```sh
+bench/mission.py --days 14 --mb 64 --shifts --turnover --draw 1 > mission.json   # and --photos 300, or --phones 12
+lifeboat drill mission.json --seed 7226 --site sites
+go run ./bench/draws sites/site-* > shares.csv
+```
+
+## What shares cost, on fresh seeds
+
+With all phones present, against the same build with `custody.Site.Codes` false. The target is at most 3% more.
+
+| Site | Settled, with; without | On the air, with; without | Seeds |
+| --- | --- | --- | --- |
+| `ridgeback-wifi`, the median of three | 26.1 s; 27.7 s | 37.4 MB; 39.0 MB | 7241 to 7243 |
+| `six-weeks` cut to two weeks, one run | 79.1 s; 81.4 s | 133.9 MB; 135.7 MB | 7245 |
+
+Without shares, that second site states k = 132.
+On an ordinary day at 60 writes a second, `ridgeback-wifi` uses 32.5% of the air, against a limit of a third (`lead_in_s` 300, seed 7244).
+
+## Shares against whole copies, on fresh seeds
+
+![With up to four phones, copies return up to 79% and shares 10%. From five, shares return 99.8% and copies 85%.](enough-phones.svg)
+
+The mean of 100 draws from all 180 phones, at two weeks and 64 MB, with no change of staff (seed 8208). `bench/plot_draws.py` draws it from `bench/results`.
+
+| Phones that answer | 1 | 4 | 5 | 10 | 20 | All 100 draws first whole at |
+| --- | --- | --- | --- | --- | --- | --- |
+| Shares | 7% | 10% | 99.8% | 100% | | 10 |
+| Copies spread over the shifts | 37% | 79% | 85% | 97.4% | 99.9% | 25 |
+| Earlier copies | 28% | 66% | 73% | 90.5% | 99.1% | 38 |
+
+- **With fewer than k phones, copies win.** Shares then return only what is still readable.
+- Eight of the 100 sets of five were not whole. The worst lacked 2.8%, which is what was written after the day shift's last sync. That is not promised of a set with no phone that has synced since.
+- "Copies spread over the shifts" is this product built with `custody.Site.Codes` false, so that only shares differ.
+- "Earlier copies" is commit `8a6e0d8`, with the custody of 0.3.0, at a quarter of the size: 3.5 days and 16 MB. Its pages are also about a fifth larger.

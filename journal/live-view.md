@@ -1,7 +1,7 @@
 # Showing colleagues' records with no server
 
 With the server dead, one nurse gave morphine and recorded an allergy to cefazolin. A second nurse's open app showed neither, and let her give both. Hubs
-passed writes to six holders and to nobody else. [The manual](../docs/live-view.md) has the design that came of this.
+passed writes to six holders and to nobody else. [The manual](../docs/internals/promises.md#12-seen-with-no-server) has the design that came of this.
 
 ## What travels
 

@@ -1,7 +1,7 @@
 # A restart that does not read the history
 
 At 67 million events a restart took 9 to 10 s to its first stamp, and read 1.7 GB, which is a minute on a slow card. A review's profiles showed why. The store replayed every byte of its log.
-The ledger read a summary of each of 4,100 pages, entered every stamp in the order, and numbered every entity. All of that then stayed in memory. [The manual](../docs/long-history.md) has today's figures.
+The ledger read a summary of each of 4,100 pages, entered every stamp in the order, and numbered every entity. All of that then stayed in memory. [The manual](long-history.md) has today's figures.
 
 ## Making such a history
 
@@ -67,3 +67,22 @@ Even with no idle air, these bytes would miss 0.75 times the floor. The drill of
 | The roster, which a start reads twice | 0.1 CPU-s |
 | A phone's request for a chart weighs it on the server's thread | One read for each of its pages that is not cached |
 | The list of charts in use, after a change of release, zone, copied phones, or the wards that have phones | Every chart is judged again |
+
+## A restart, measured for 0.7.0
+
+go run ./internal/harness/drill/grow/site -dir site -events 67000000
+    bench/long_history.py ./lifeboat site --cold
+
+These are the worst of three restarts after `kill -9`, on two cores of an AMD EPYC. The time to the first stamp includes the start of the one phone. The reads are made one after another.
+
+| Events | 1M | 17M | 67M |
+| --- | --- | --- | --- |
+| To the first stamp, s | 0.12 | 1.07 | 0.89 |
+| Then the board; the daily report; the blood in stock, s | 1.4; 0.8; 0.5 | 1.6; 1.7; 1.2 | 2.0; 3.8; 5.9 * |
+| Peak memory with those reads, MiB | 104 | 188 | 355 * |
+| Read before the first stamp with a cold cache, in one run, MB | 21 | 7 | 19 |
+| What that would add at 30 MB/s, by arithmetic, s | 0.7 | 0.2 | 0.6 |
+
+\* On a machine that was heavily loaded, and with 16,000 writes where the others have 200.
+
+150 million events have not been measured.

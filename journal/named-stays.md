@@ -5,7 +5,7 @@ paper, are the same records, so no rule could be right for both. Each fix added 
 ([N393](bugs/N393-N394-returns-beside-a-mended-discharge.md)).
 
 **The decision.** The app asks, and writes the answer in the record. Where nobody was asked, the fold does not choose. It keeps the patient on a board and lists
-the records under To sort. [The rule](../docs/identity.md#stays) is in `clinic/stays`.
+the records under To sort. [The rule](../docs/clinical-rules.md#which-stay-a-record-is-in) is in `clinic/stays`.
 
 ## What names a stay
 

@@ -7,7 +7,7 @@ That is 10%, and it was not the product's code.
 
 ## The design
 
-`core/quiet` is a small pure timer inside the engine, so the simulator, the drill and a shell all run the same decisions. [The manual](../docs/quiet.md) has the rules.
+`core/quiet` is a small pure timer inside the engine, so the simulator, the drill and a shell all run the same decisions. [The manual](../docs/guide/android.md#limits) has the rules.
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -46,3 +46,20 @@ taken its write, and they brought it to a blank server 292 s after that started.
 ## Left open
 
 A phone that is taken home with a write that has no copies stays awake on its owner's Wi-Fi. It cannot tell that network from the site's with every hub asleep.
+
+## The figures of 0.7.0, with their method
+
+`lifeboat drill bench/scenarios/ridgeback-quiet.json` plays a night at Ridgeback: 180 phones on one access point, 120 of them in lockers, and 5 writes a second.
+
+| An idle pocketed phone | Measured over | Awake, mean | Awake, the worst phone | Bytes a day, at that rate |
+| --- | --- | --- | --- | --- |
+| At 5 writes a second, about the mission's mean | 600 s | 0.27% | 0.51% | 22 MB |
+| At 60, its peak | 600 s | 0.45% | 1.0% | 152 MB |
+| At 5, with no server | 120 s | 1.2% | 9.0% | 4 MB |
+
+Each is one run, on three cores of a busy machine, with the stores in memory. A real phone's disk, and the waking of its Wi-Fi, will add to the time.
+The drill's phones run the engine alone, so the bytes leave out the list of charts and the charts that the app also asks for.
+
+On real processes, with five locked phones that nobody touches, a blank server was `whole` after 276 s. The test stops each process while it sleeps:
+
+    go test ./internal/harness/e2e -run TimersAlone -v -timeout 30m -pocket-period 5m

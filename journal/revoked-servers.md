@@ -40,3 +40,13 @@ An export has no site's name in it, and earlier releases' exports never will. So
 Treating any earlier import as kinship was simpler, but would let a second export of an unrelated site through.
 
 Imports also keep the time of the first stamp. The fold calls a dose late by its stamp, so every imported dose had looked late.
+
+## Three forgeries that no rule can refuse
+
+In three cases a forgery and a true record give the server the same evidence. To refuse both could lose the only record of a dose, so it takes both, and says what it could not check.
+
+| The case | Why no rule can tell them apart | What the server says | Test |
+| --- | --- | --- | --- |
+| A revoked server had signed for positions that the revoking server lacks. Its key can still fill them. | A thief's checkpoint looks like a true one whose last entries are on absent phones. What comes later has that key's seal either way. | The positions are a gap. `except` counts, for good, each entry that fills one. | `TestPositionsOnARevokedServersOwnWordAreAGapAndWhatFillsThemIsAnException` |
+| A replacement has only part of a page, under a revoked key's seal. | An honest phone that was away has such parts too. The roster has a fingerprint of each whole page. A hash of each entry would put 8 MB on every phone for each million. | The site has gaps, and `except` counts those entries. A forgery is thrown out when the rest of the page comes. | `TestAForgedPartOfAPageIsDeclaredUncheckedAndGoesOnceTheRestComes` |
+| Only an entry's index is left, and its author hands in the body. | Each sealed hash covers many bodies, and cannot be worked out while one is absent. A hash of each body would cost every phone over a quarter of its history. | `status` counts it under `unchecked_bodies`. If a checkpoint covers the entry, a false body keeps the site from `whole`. | `TestAnAuthorsBodyIsCheckedIfItCanBeAndCountedIfNot` |

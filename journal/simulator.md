@@ -109,7 +109,7 @@ The checks excuse these, since the product cannot do better as it is built.
 Seeds 1 to 100,000 on a5c413c gave one failure, seed 71189. A chart in mid-rebuild listed a phone's write after later ones of
 its next boots, for 0.9 s, while the event that links those boots was missing with its index. The chart was marked as rebuilding and
 as possibly lacking entries. Two things were wrong. The checker had linked the boot to the wrong write, which aaddd08 fixes. And
-`docs/promises.md` said that such events go by position, which is not so when one of them has been moved. The same commit widened
+`docs/internals/promises.md` said that such events go by position, which is not so when one of them has been moved. The same commit widened
 that limit; the product was not changed. We looked at guessing the link from stamps, and did not: for a clone it could move an event
 before something that its author had seen. `journal/independent-check.md` has the review of that change.
 

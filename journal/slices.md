@@ -47,7 +47,7 @@ The roofline is the air. The bytes that now cross, with the backlog's copies and
 ### Portions (2241418)
 
 A phone cannot tell what a future server will lack, but it can tell what it would be asked for if everyone came. The index says who wrote to which chart, and a phone keeps the charts that it wrote to.
-So every phone works out the same [division of the page](../docs/formats.md#portions), and codes its own portion apart when it cuts its slice. A rebuild takes the portions as they are stored, all at once, and cuts only for the absent and the slow.
+So every phone works out the same [division of the page](../internal/format/run/doc.go), and codes its own portion apart when it cuts its slice. A rebuild takes the portions as they are stored, all at once, and cuts only for the absent and the slow.
 
 | Option | Why not |
 | --- | --- |

@@ -3,7 +3,7 @@
 **The problem.** The board, the list of blood and the daily report each folded every chart ever written, after each start and each enrolment. The command line kept a second index of its own.
 At 17 million events on two busy cores, the first board after a kill took 40 s, the blood 28 s and the report 140 s, in up to 691 MiB.
 
-**The decision.** Three followers keep summaries on disk: of the board, of blood, and of every patient. They share one mechanism, in `service/cases`. [The manual](../docs/reads.md) has the figures.
+**The decision.** Three followers keep summaries on disk: of the board, of blood, and of every patient. They share one mechanism, in `service/cases`. [The manual](bounded-reads.md#exports-gaps-and-long-charts-measured) has the figures.
 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
@@ -41,3 +41,36 @@ One written-off phone had been enough to make the server read every row's chart 
 
 `TestStoredAnswersEqualAFreshFolds` follows a real site through late stamps, merges, a revocation, changes of zone, drugs and wards, a restart and a rebuild with holes.
 After each it holds the running index, the disk after every write, and a damaged disk to a fresh fold. It does not revoke a server, or hold entries back for their order.
+
+## Reads after a restart, measured for 0.7.0
+
+The server had two cores of a shared machine, at a load of about 100 on 32, and a warm page cache. Both sites have about 1,030 patients in care.
+Times are in seconds. A range is of three restarts, and any other figure is of one run. The console makes the same requests.
+
+| | 1M events | 67M events |
+| --- | --- | --- |
+| From `kill -9` until the server has a term, with no phone awake | 2.3 to 2.5 | 1.8 to 2.9 |
+| Then the first board | 0.06 to 0.09 | 0.06 to 0.11 |
+| Or the first daily report | 0.13 to 0.20 | 0.32 to 0.40 |
+| Or the first search by name | 0.15 to 0.24 | 0.26 to 0.35 |
+| Or the blood in stock | 0.04 to 0.07 | 0.04 to 0.09 |
+| The first board, and then the report, if every patient was written on just before the kill | | 2.9; 1.8 |
+| `lifeboat report` | 0.19 | 0.38 |
+| The board again | 0.09 | 0.06 |
+| The board after an enrolment in a new, empty ward | | 0.07 to 0.14 |
+| The board after a full ward gains its first phone | 0.31 | 0.44 to 0.74 |
+| Every unit of blood ever received | 0.10, for 1.8 MB | 2.8, for 118 MB |
+| The first part of a question about one drug in one hour | 1.3 | 1.8 |
+| Peak memory in all those, MiB | 78 | 247 |
+
+| With no summaries | 1M events | 67M events |
+| --- | --- | --- |
+| The first `board?partial`, of the charts that were written on last | 3.7 | 4.5 |
+| CPU seconds for the whole board; the blood; the report | 10; 1; 10 | 527; 124; 699 |
+| Peak memory, MiB | 142 | 411 |
+| Size of `summaries/`, MiB | | 224 |
+
+```sh
+go run ./internal/harness/drill/grow/site -dir long -events 67000000 -url https://127.0.0.1:7443
+taskset -c 0,1 bench/reads.py ./lifeboat restart long/server --kit "$PWD/long/kit"
+```

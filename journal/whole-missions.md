@@ -1,7 +1,7 @@
 # Whole missions
 
 Shares had been tried on sites whose staff never changed, and the longest drill had never been judged. This is what full-size
-missions showed once the drill could replace staff. [The figures](../docs/enough-phones.md) come from virtual machines of 8 cores
+missions showed once the drill could replace staff. [The figures](keeping-shares.md#how-many-phones-proved-enough) come from virtual machines of 8 cores
 with nothing else on them. The scaled-down runs were on a machine with a load of 60 to 150.
 
 ## The stall that was not one
@@ -70,3 +70,25 @@ A leaver who is still heard after the newcomer has come is not caught, nor is a 
 - A soak found a false k. A busy sync leaves out the page that is being filled, and also left out old entries that a blank server had not yet made into pages. It showed in 3 of 120 variants of the story, and in none after.
 - With 437 phones on the list and 70 at work, the generator's search for an author gave one phone about 6% of the writes. That probably explains the folders of 18 MB at a budget of 16, and of 141 MB with photos, since an outbox may pass the budget: at 36 phones the peak was 16.5 MB before the fix and 15.7 after. The 180-phone rows were run before it.
 - In the twelve weeks' rebuild, `waiting_for_phones` said 47 until the end, though no more phones were needed. By reading, it counted pages whose entries were in outboxes, and was not worked out again when they came. Both are mended, with a test of the planner; the twelve weeks were not run again.
+
+## The night shift alone, measured before 0.5.0
+
+`six-weeks-pockets` has 110 phones away, and the other 70 mostly in pockets. Every closed page came back, and the server ended `caught-up`.
+
+| Seed | Charts in use | All pages | Air in use | Ratio; the target is 1.1 | Server's memory |
+| --- | --- | --- | --- | --- | --- |
+| 7201 | 5.7 s | 186.5 s | 171.6 s | 1.09 | 517 MiB |
+| 7231 | 6.1 s | 185.4 s | 171.6 s | 1.08 | 471 MiB |
+| 7233 | 6.2 s | 183.6 s | 171.8 s | 1.07 | 449 MiB |
+
+The phones' large turns alone take 165 s. Against that the ratio is 1.11 to 1.13.
+
+## New staff, and an upgrade, measured before 0.5.0
+
+| Trial | Result | Command |
+| --- | --- | --- |
+| All 180 phones leave over six weeks, a quarter each week, with no word to the server. In the simulator, with 288 writes in 18 pages and a week of 43 s. | A blank server gets every write. All were in shares alone, and it would have taken 44 phones to lose one. | `go test ./internal/harness/sim -run AllPhonesAreReplaced -staff 180 -mission 8301 -v` |
+| 36 phones with 60 photos a day, six weeks, 51 leavers. Only the server is lost. | Every safe write came back, and outlives two more phones. 604 that never became safe were listed as missing. | `bench/mission.py --days 42 --phones 36 --photos 60 --shifts --turnover --spare-all`, seed 7262 |
+| 36 phones of 11 MB, twelve weeks, 105 leavers. Room runs out, and a quarter of the writes never become safe. | The same, with 28,353 listed. The thinnest page had 337 symbols, where 258 decode; that was before [newcomers' room was held back](../docs/internals/design.md#shares-and-room). | The same with `--days 84 --mb 11` and no photos, seed 7261 |
+| 180 phones of 16 MB, twelve weeks, 527 leavers | All 33.6 million events came back, with the same fingerprint, on a server that took 1.2 GB. The drill needs over 32 GB for this site, so it was not judged: its folders were run as real processes. | The same with `--days 84 --mb 16` and 180 phones, seed 7214 |
+| A site of 0.3.0, with 12 phones and 48 pages, loses its server and two phones 0 to 15 s into the upgrade. | The same fingerprint at all ten moments: before, while and after copies gave way to shares. | `bench/upgrade.py EARLIER LATER` |

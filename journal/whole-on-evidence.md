@@ -4,7 +4,7 @@
 
 Two outside checks found ten ways to a bare `whole` with records absent. In 0.3.0 the state meant that nothing had been seen
 against it: every line of *whatever roster the server had* was heard. An early roster, a damaged one and an empty one all pass that.
-Revoked and written-off lines simply dropped out of the sum. [The manual](../docs/whole.md) has the rule that replaced it.
+Revoked and written-off lines simply dropped out of the sum. [The manual](../docs/internals/design.md#why-whole-can-be-believed) has the rule that replaced it.
 
 ## Options for proving a roster
 

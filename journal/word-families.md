@@ -92,7 +92,7 @@ Modelling every lone body would take the mean from 157 to 146. So a live write w
 
 ## Checks
 
-`twin_*_test.go` is a second decoder of formats 3 and 4 that follows `docs/codec.md`, and shares no code with the first. Its author had read the first, so it
+`twin_*_test.go` is a second decoder of formats 3 and 4 that follows `internal/format/codec/doc.go`, and shares no code with the first. Its author had read the first, so it
 shows that the page is exact, more than that it is clear. It read every vector at its first run. Seven constants of the real codec were then changed, one at a time.
 It caught six. The seventh, when a tally is halved, needed a run of 12,000 entries, which is now a test.
 

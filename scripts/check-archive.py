@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Check a Lifeboat archive against a checkpoint:  check-archive.py ARCHIVE CHECKPOINT
 
-It follows docs/checkpoints.md and docs/formats.md, shares no code with Lifeboat, and needs only Python 3.9.
+It follows the docs of packages archive, checkpoint and event, shares no code with Lifeboat, and needs only Python 3.9.
 It exits with 0 if they match, 1 if they do not, and 2 if either cannot be read.
 """
 

@@ -12,7 +12,7 @@ import (
 	"lifeboat/check/record"
 )
 
-// promises are numbered as in docs/promises.md.
+// promises are numbered as in docs/internals/promises.md.
 var promises = [...]string{
 	1: "Nothing lost", "Nothing twice", "Nothing reordered", "Nothing hidden", "Care never waits", "One answer", "No strangers",
 	8: "Enough phones, whichever they are", 10: "A lost phone tells little",

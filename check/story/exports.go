@@ -15,7 +15,7 @@ import (
 	"lifeboat/check/record"
 )
 
-// An amendment is what is written about a drug order, and the FHIR status that docs/api.md then gives it.
+// An amendment is what is written about a drug order, and the FHIR status that docs/reference/formats.md then gives it.
 type amendment struct {
 	everyH    string      // as JSON
 	records   [][2]string // kind and body. Each body takes the id of the record before it.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	bodyLimit = 2 << 20 // as docs/commands.md states it
+	bodyLimit = 2 << 20 // as docs/reference/commands.md states it
 	pageSize  = 16384   // a burst of this many entries makes the server seal a full page
 )
 

@@ -10,7 +10,7 @@ import (
 	"lifeboat/check/record"
 )
 
-// shiftSize is the fewest writers that docs/promises.md counts as a shift.
+// shiftSize is the fewest writers that docs/internals/promises.md counts as a shift.
 const shiftSize = 10
 
 // serverDiesAtNight has most of the roster asleep, and a blank server meet just over half of those who were writing.

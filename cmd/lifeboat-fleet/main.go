@@ -1,4 +1,4 @@
-// Command lifeboat-fleet drills many sites at once, across many machines. docs/fleet.md is its manual.
+// Command lifeboat-fleet drills many sites at once, across many machines. docs/internals/testing.md is its manual.
 package main
 
 import (

@@ -18,6 +18,6 @@ The chart has an alert, which a new triage ends. A fix needs a record of the fur
 
 **Tried.** The import stamped such a record a second time, with the further position in that stamp's `after`, and a chart counted it among the record's stamps. The test passed, on a replacement too.
 But once one other write had put the two stamps in different pages, the chart and the board were in dispute again, since a chain is read a page at a time. And an export does not give a second stamp's `after`, so a further import would lose it.
-Mending both means a new field in exports, and a server that knowingly stamps an id again, against [the design](../../docs/design.md). That is too much to seal into histories for a needless alert, so it was not kept.
+Mending both means a new field in exports, and a server that knowingly stamps an id again, against [the design](../../docs/internals/design.md). That is too much to seal into histories for a needless alert, so it was not kept.
 
 **Fixed** by a note that lists every position that the record has had. See [the design](../imports-keep-their-order.md).

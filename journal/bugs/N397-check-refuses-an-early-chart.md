@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Not explained for sure.** A second run of that seed, with the old claim and on an overloaded machine, got its 503 but broke two other claims. The last of the heavy backlog's six bodies of 2 MiB stayed stamped for two minutes, and became safe as soon as a second new phone had joined. `status` counted it as unsafe throughout, and nothing was lost. That is how [a lack of room for large bodies](../../docs/large-bodies.md) shows, but the record does not have the server's count of room, and the run was not repeated.
+**Not explained for sure.** A second run of that seed, with the old claim and on an overloaded machine, got its 503 but broke two other claims. The last of the heavy backlog's six bodies of 2 MiB stayed stamped for two minutes, and became safe as soon as a second new phone had joined. `status` counted it as unsafe throughout, and nothing was lost. That is how [a lack of room for large bodies](../../docs/internals/design.md#shares-and-room) shows, but the record does not have the server's count of room, and the run was not repeated.

@@ -1,4 +1,4 @@
-// The parts of the API's answers that the console reads. docs/api.md describes them all.
+// The parts of the API's answers that the console reads. internal/service/api/openapi.yaml describes them all.
 
 /**
  * @typedef {object} Status

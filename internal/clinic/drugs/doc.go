@@ -1,5 +1,5 @@
 // Package drugs works out a patient's drug list from their orders, doses and allergies: what is ordered, what is due,
-// and what is dangerous. docs/time-and-doses.md gives its rules for staff.
+// and what is dangerous. docs/clinical-rules.md gives its rules for staff.
 //
 // It keeps these invariants:
 //

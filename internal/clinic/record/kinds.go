@@ -6,7 +6,7 @@ const (
 	UnitType    = "blood_unit"
 )
 
-// The kinds of event that the fold understands. docs/records.md lists their fields.
+// The kinds of event that the fold understands. docs/reference/records.md lists their fields.
 const (
 	KindRegister       = "register"
 	KindTriage         = "triage"

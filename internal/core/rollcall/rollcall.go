@@ -1,6 +1,6 @@
 // Package rollcall decides whether enough phones have been heard to end a rebuild, and whether the site may be called whole.
 //
-// A phone is *heard* when it has reported in the open term, and handed over the outbox that it declared. docs/whole.md has
+// A phone is *heard* when it has reported in the open term, and handed over the outbox that it declared. docs/internals/design.md has
 // the argument: a roster that is unbroken since the founding, and whose phones have all been heard, has every phone of the
 // site, so no write that was called safe can be hidden.
 //

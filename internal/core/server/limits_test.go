@@ -12,7 +12,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// These hold the product to the figures in docs/promises.md.
+// These hold the product to the figures in docs/internals/promises.md.
 
 func note(form string) event.Write {
 	return event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: []byte(`{}`), Form: form}

@@ -18,7 +18,7 @@ import (
 )
 
 // readFolder is all that a thief could get from a phone's files: their bytes, and every run in them decoded, whether
-// it is live or deleted. It finds records by the salt that starts each, as docs/storage.md says.
+// it is live or deleted. It finds records by the salt that starts each, as package diskstore's doc says.
 func readFolder(dir string) (found []byte) {
 	const saltBytes, lengthAt, keyLengthAt, headerBytes = 8, 16, 21, 22
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "*.v1"))) {

@@ -6,7 +6,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// This file is the twin's stored index, which is the "Canonical bytes" of docs/formats.md.
+// This file is the twin's stored index, which is the "Canonical bytes" of package event's doc.
 
 type canonicalReader struct{ data []byte }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// The twin is a second decoder, which follows docs/codec.md sentence by sentence and has its names. It is slow, and
+// The twin is a second decoder, which follows doc.go sentence by sentence and has its names. It is slow, and
 // trusts its input. If the two disagree, the page or the codec is wrong. This file is "The range coder".
 
 type odds struct{ lean, seen int64 }

@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/format/roster"
 )
 
-// This is a model of the argument in docs/whole.md. It visits every state that a small site can reach, and in
+// This is a model of the argument in docs/internals/design.md. It visits every state that a small site can reach, and in
 // each asks whether any blank server, on hearing any set of the phones, would say whole and leave one out.
 
 var (

@@ -20,7 +20,7 @@ import (
 
 var updateVectors = flag.Bool("update-vectors", false, "rewrite testdata/vectors.json")
 
-// TestVectors pins the bytes that docs/formats.md and docs/protocol.md describe.
+// TestVectors pins the bytes that the docs of packages event, run and wire describe.
 func TestVectors(t *testing.T) {
 	root, _ := trust.NewSecret(bytes.NewReader(bytes.Repeat([]byte{1}, 32)))
 	server, _ := trust.NewServer(root, "site", 0, bytes.NewReader(bytes.Repeat([]byte{2}, 32)))

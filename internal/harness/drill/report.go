@@ -12,7 +12,7 @@ import (
 // A Rebuild is what one start of a server took.
 type Rebuild = gauge.Result
 
-// A Report is what a drill found. docs/drill.md defines each field.
+// A Report is what a drill found. The package's doc defines each field.
 type Report struct {
 	Name  string `json:"name"`
 	Seed  uint64 `json:"seed"`

@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-var pocketPeriod = flag.Duration("pocket-period", 3*time.Second, "how often pocketed phones wake; 5m gives the figures of docs/quiet.md")
+var pocketPeriod = flag.Duration("pocket-period", 3*time.Second, "how often pocketed phones wake; 5m gives the figures of journal/quiet-mode.md")
 
 // A pocket runs `phone app` as a platform's shell does. While the engine asks to sleep, its process is stopped outright,
 // so nothing but the alarm that it asked for can wake it.

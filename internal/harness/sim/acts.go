@@ -35,7 +35,7 @@ func (l *leader) checkActs(standing server.Standing) error {
 		}
 	}
 	if standing.State != server.Whole || l.core.Term() == 0 || w.onWord || l.lostWitnesses() >= event.SafeCopies {
-		return nil // the last two are limits in docs/whole.md
+		return nil // the last two are limits in promise 4
 	}
 	for _, done := range w.doneActs {
 		if l.opened <= done.at || done.dismissed {

@@ -83,7 +83,7 @@ func (w *World) finishClosing() error {
 	return err
 }
 
-// replaceLostClosers is the step in docs/closing.md for phones that have shares which only the server that first closed the
+// replaceLostClosers is the step in docs/guide/closing.md for phones that have shares which only the server that first closed the
 // mission may take: if that one is lost, revoke it and close again. It reports whether the step applied. It does not if any other
 // phone is waiting too, since the revocation might end that wait by chance, and hide its cause.
 func (w *World) replaceLostClosers() (applied bool) {

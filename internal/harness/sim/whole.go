@@ -27,7 +27,7 @@ func (l *leader) disclaims(standing server.Standing, d *device) bool {
 }
 
 // vouchesFor reports whether a server that does not disclaim a device owes all that it holds.
-// It does unless one of the limits in docs/whole.md applies. Being revoked, written off or unknown is none of them.
+// It does unless one of the limits in promise 4 applies. Being revoked, written off or unknown is none of them.
 func (l *leader) vouchesFor(d *device) bool {
 	w := l.world
 	_, listed := l.core.Roster().Member(d.id)

@@ -13,7 +13,7 @@ import (
 // mostListed is how many of a group's rebuilds, and how many stragglers, a report gives in full.
 const mostListed = 20
 
-// A Report is what a fleet showed. docs/fleet.md defines each field.
+// A Report is what a fleet showed. The package's doc defines each field.
 type Report struct {
 	Name     string `json:"name"`
 	Seed     uint64 `json:"seed"`

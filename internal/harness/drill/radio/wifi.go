@@ -11,7 +11,7 @@ import (
 // together share a turn. It is taken off the packets' flight, and adds nothing to a round trip.
 const gather = 250 * time.Microsecond
 
-// Wifi is what frames cost beyond their bytes. docs/scenarios.md gives the values that fit 802.11n.
+// Wifi is what frames cost beyond their bytes. Package scenario's doc gives the values that fit 802.11n.
 type Wifi struct {
 	Access      time.Duration // for a turn on the air, and again for the TCP acknowledgement that answers it
 	SlowAccess  time.Duration // the same for a slow station, which also sends one packet in a turn

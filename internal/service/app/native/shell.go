@@ -19,7 +19,7 @@ import (
 	"lifeboat/internal/host/lan"
 )
 
-// A Shell is the platform's program that started this process. They talk in the lines of docs/shell.md.
+// A Shell is the platform's program that started this process. They talk in the lines of internal/service/app/native/doc.go.
 type Shell struct {
 	in  *bufio.Scanner
 	out io.Writer

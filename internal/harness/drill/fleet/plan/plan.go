@@ -86,7 +86,7 @@ func (p *Plan) scenario(g Group, seed uint64) (s *scenario.Scenario, err error) 
 	} else if s, err = scenario.Load(filepath.Join(p.dir, g.Scenario)); err != nil {
 		return nil, err
 	} else if !playable(s.Timeline) {
-		return nil, fmt.Errorf("%s has a timeline that a fleet cannot play; docs/fleet.md lists what it can", g.Scenario)
+		return nil, fmt.Errorf("%s has a timeline that a fleet cannot play; internal/harness/drill/fleet/doc.go lists what it can", g.Scenario)
 	}
 	s.Seed = seed
 	s.Phones.Count = cmp.Or(g.Phones, s.Phones.Count)

@@ -1,6 +1,6 @@
 /**
  * The Android shell. It runs Lifeboat's Go engine as a child process, and shows the engine's screens in a web view.
- * It decides nothing about records. docs/shell.md has the lines that the two exchange.
+ * It decides nothing about records. internal/service/app/native/doc.go has the lines that the two exchange.
  *
  * <p>Invariants:
  *
