@@ -480,7 +480,7 @@ Each was replayed on the commit where it failed, with only the one change. A sto
 | 7232123, 7232179 | The sheet named for an unread run. Both fail without 08ed1f6 and pass with it. |
 | 7234062 | The checker dated a second stamp's copy from the excluded first. It now dates each stamp. |
 | 7233198 | One server took all of a spoiled share and refused it. The other needed only its first 61 symbols, which were sound. |
-| 9403994 | An early chart's `all_since`, after every phone's clock went back an hour. That is a limit in `internal/format/directory/doc.go`. |
+| 9403994 | An early chart's `all_since`, after every phone's clock went back an hour. That is a limit that the manual then gave. |
 | 9605738 | The checker. A phone was released from a run, undertook it again, and then lost it to a cut budget. It had stored nothing new, so the release was thought to stand. It passes once an acknowledgement ends a release. |
 
 ### Tests that were changed after the first check
@@ -544,7 +544,7 @@ was, and fresh schedules were played, since reading had passed several of these 
 
 | Excuse | Now |
 | --- | --- |
-| Any wrong clock excuses all of an early chart's ordinary records (c2ebd11, 4a6b969) | Only a stamp that a later one of its term precedes in time, which is the limit in `internal/format/directory/doc.go` |
+| Any wrong clock excuses all of an early chart's ordinary records (c2ebd11, 4a6b969) | Only a stamp that a later one of its term precedes in time, which is the limit that the manual then gave |
 | Any wrong clock excuses a write that is put before a safe one | Only a server whose clock was behind an earlier server's |
 | An erasure releases all of a phone's symbols | Only those that it names |
 | Symbols may go with no release while the block has plenty | They need a release |

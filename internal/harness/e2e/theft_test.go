@@ -12,7 +12,8 @@ import (
 	"lifeboat/internal/storage/kit"
 )
 
-// TestEachTheft plays each row of the table in docs/guide/thefts.md. One note is written before the theft, and one after the
+// TestEachTheft plays each row of the table in docs/guide/thefts.md but that of several phones.
+// One note is written before the theft, and one after the
 // operator's answer. The thief looks for them in the bytes that he has, and with every command that could read those.
 func TestEachTheft(t *testing.T) {
 	t.Parallel()
