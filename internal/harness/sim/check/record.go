@@ -181,10 +181,11 @@ func (r *Record) Stamped(entries []event.Entry) {
 			return
 		}
 		e.Body = nil
-		head := e.Append(nil)
+		var scratch [usualIndexBytes]byte
+		head := e.Append(scratch[:0])
 		if r.stamps[e.Position] == nil {
 			r.stamps[e.Position] = w
-			r.heads[e.Position] = head
+			r.heads[e.Position] = bytes.Clone(head)
 			w.stamps = append(w.stamps, e.Position)
 			r.times[e.Position] = e.Stamped
 		} else if !bytes.Equal(head, r.heads[e.Position]) {
@@ -233,5 +234,9 @@ func sameEvent(got, want event.Event) bool {
 		want.Time = got.Time
 		want.Seen = got.Seen
 	}
-	return bytes.Equal(got.Append(nil), want.Append(nil))
+	var gotBytes, wantBytes [usualIndexBytes]byte
+	return bytes.Equal(got.Append(gotBytes[:0]), want.Append(wantBytes[:0]))
 }
+
+// usualIndexBytes is room for most entries without their bodies, so that comparing them allocates nothing.
+const usualIndexBytes = 256
