@@ -94,12 +94,16 @@ func (w *World) operate() (*leader, error) {
 		w.replaceServer()
 		return nil, fmt.Errorf("%w: no server is stamping", check.ErrWaited)
 	}
+	hasWaited := w.now-max(chief.opened, w.healed) > patience/6
+	if hasWaited {
+		w.giveSparesTheKit(chief)
+	}
 	lines := map[event.PhoneID]bool{}
 	enrolments := map[event.PhoneID]bool{} // that can keep copies, on whichever line
 	for _, d := range w.living() {
 		line := d.app.engine.Status().Self.Line
 		member, listed := chief.core.Roster().Member(d.id)
-		if !listed && d.joined != 0 && (w.harmed || d.early() || d.override) && w.now-max(chief.opened, w.healed) > patience/6 {
+		if !listed && d.joined != 0 && (w.harmed || d.early() || d.override) && hasWaited {
 			w.harmed = true
 			d.lose() // every record of its enrolment is gone
 			continue

@@ -103,12 +103,28 @@ func (m *machine) issueKit(k *kit) bool {
 // takeUpKit restarts the server as one of a new kit, on the same disk.
 func (m *machine) takeUpKit(k *kit) {
 	if own := m.id.Cert.Lineage; m.issueKit(k) && k.lineage != own && k.lineage.Extends(own) {
-		m.stop(false)
-		_ = m.disk.Sync() // what a full disk does not take is lost, as at any stop
-		m.disk.crash()
-		m.id = m.world.newServer(k)
-		m.fileCache = memstore.NewFileCache()
-		m.start()
+		m.restartWith(k)
+	}
+}
+
+// restartWith starts the server again with a kit, which makes it a new key. It keeps its disk.
+func (m *machine) restartWith(k *kit) {
+	m.stop(false)
+	_ = m.disk.Sync() // what a full disk does not take is lost, as at any stop
+	m.disk.crash()
+	m.id = m.world.newServer(k)
+	m.fileCache = memstore.NewFileCache()
+	m.start()
+}
+
+// giveSparesTheKit restarts each spare of an earlier kit with the chief's, as the manual says. Until then the chief
+// refuses that spare and all that it holds, even if the change of kit is not finished.
+func (w *World) giveSparesTheKit(chief *leader) {
+	newest := chief.machine.id.Cert.Lineage
+	for _, m := range w.machines {
+		if own := m.id.Cert.Lineage; m.spare != nil && own != newest && newest.Extends(own) {
+			m.restartWith(w.kitOf(newest))
+		}
 	}
 }
 
