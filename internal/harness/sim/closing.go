@@ -126,11 +126,20 @@ func (w *World) unerased(chief *leader) []*device {
 	return slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] })
 }
 
+// onlyRevokedPhonesWithNoRosterAreLeft reports whether a closing is over though no blank server can open a term to say so.
+// A server needs some phone's roster for that, and a revoked phone is never expected to erase itself.
+func (w *World) onlyRevokedPhonesWithNoRosterAreLeft() bool {
+	return w.reached[MissionClosed] && !slices.ContainsFunc(w.living(), func(d *device) bool {
+		member, _ := w.archive.checkedBy.core.Roster().Member(d.id)
+		return !member.Revoked || len(d.app.engine.Roster().Vector()) > 0
+	})
+}
+
 // awaitErasures has the operator go through the steps again until every phone has erased itself.
 func (w *World) awaitErasures() error {
 	return w.waitFor(2*patience, func() error {
 		chief := w.chief()
-		if len(w.living()) == 0 {
+		if len(w.living()) == 0 || chief == nil && w.onlyRevokedPhonesWithNoRosterAreLeft() {
 			return nil
 		}
 		if chief == nil {
