@@ -33,9 +33,15 @@ func localCommand(flags *flag.FlagSet) action {
 		if err := errors.Join(errOnly, errSkip); err != nil {
 			return err
 		}
-		acts := slices.DeleteFunc(story.Full(*seed), func(act story.Act) bool {
-			return !wanted.MatchString(act.Name) || unwanted.MatchString(act.Name)
-		})
+		leftOut := func(act story.Act) bool { return !wanted.MatchString(act.Name) || unwanted.MatchString(act.Name) }
+		stories := []story.Story{
+			{Dir: "wards", Wards: story.Wards, Acts: slices.DeleteFunc(story.InWards(), leftOut)},
+			{Dir: "main", Earlier: client.Lifeboat(*earlier), Acts: slices.DeleteFunc(story.Full(*seed), leftOut)},
+		}
+		stories = slices.DeleteFunc(stories, func(t story.Story) bool { return len(t.Acts) == 0 && t.Earlier == "" })
+		if len(stories) == 0 {
+			return errors.New("-only and -skip leave no act to play")
+		}
 		dir, err := os.MkdirTemp("", "lifeboat-check-")
 		if err != nil {
 			return err
@@ -47,9 +53,13 @@ func localCommand(flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		t := story.Story{Lifeboat: lifeboat, Earlier: client.Lifeboat(*earlier), Dir: dir, Seed: *seed, Acts: acts, Progress: os.Stderr}
-		if err := errors.Join(t.Play(ctx), pronounce(os.Stdout, t.Record())); err != nil {
-			return fmt.Errorf("%w\nThe site and its log are kept in %s", err, dir)
+		for _, t := range stories {
+			fmt.Printf("\nThe site %q\n", t.Dir)
+			t.Lifeboat, t.Dir, t.Seed, t.Progress = lifeboat, filepath.Join(dir, t.Dir), *seed, os.Stderr
+			err = errors.Join(err, t.Play(ctx), pronounce(os.Stdout, t.Record()))
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nThe sites and their logs are kept in %s", err, dir)
 		}
 		return os.RemoveAll(dir)
 	}

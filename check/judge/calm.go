@@ -14,15 +14,19 @@ var safePromptly = Claim{5, "when nothing is wrong, 99 of 100 writes are safe wi
 
 func judgeCalms(h *history, v *Verdict) {
 	for _, r := range h.calms {
+		if r.Calm.Stall > 0 {
+			v.Counts["ms of the machine's own longest stall: "+r.Calm.What] = int(r.Calm.Stall)
+		}
+		if r.Calm.NoServer {
+			judgeShownPromptly(h, v, r)
+			continue
+		}
 		waits := h.waitsForSafe(r.At-r.Calm.Length, r.At-prompt)
 		p99 := math.MaxInt
 		if len(waits) > 0 {
 			p99 = waits[len(waits)*99/100]
 		}
 		v.Counts["ms from write to safe at p99: "+r.Calm.What] = p99
-		if r.Calm.Stall > 0 {
-			v.Counts["ms of the machine's own longest stall: "+r.Calm.What] = int(r.Calm.Stall)
-		}
 		v.hold(safePromptly, p99 < prompt, "%s: %d ms, of %d writes", r.Calm.What, p99, len(waits))
 	}
 }

@@ -101,6 +101,8 @@ type history struct {
 	byEntity     map[string][]*write
 	views        []view
 	calms        []record.Record
+	screens      []record.Record
+	absences     []record.Record
 	losses       []record.Record // each fault that lost a client, in order
 	lost, cloned map[string]bool
 }
@@ -128,6 +130,11 @@ func gather(records []record.Record, v *Verdict) *history {
 			v.hold(Claim{r.Probe.Promise, r.Probe.Claim}, r.Probe.Failure == "", "%s", r.Probe.Failure)
 		case r.Calm != nil:
 			h.calms = append(h.calms, r)
+		case r.Screen != nil:
+			h.screens = append(h.screens, r)
+			v.Counts[fmt.Sprint("screens, with a dose plainly due: ", r.Screen.PlainlyDue)]++
+		case r.Absence != nil:
+			h.absences = append(h.absences, r)
 		case r.Fault != nil:
 			mending = r.Fault.What == record.Mending
 			h.lost[r.Fault.Lost] = true
@@ -204,5 +211,5 @@ func (h *history) promisedAt(w *write) int64 {
 	case w.Author == "" || h.lost[w.who]:
 		return w.reached(record.Safe)
 	}
-	return w.reached(record.Local, record.Stamped, record.Safe)
+	return w.reached(record.Local, record.Copied, record.Stamped, record.Safe)
 }

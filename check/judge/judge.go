@@ -15,7 +15,7 @@ import (
 // promises are numbered as in docs/internals/promises.md.
 var promises = [...]string{
 	1: "Nothing lost", "Nothing twice", "Nothing reordered", "Nothing hidden", "Care never waits", "One answer", "No strangers",
-	8: "Enough phones, whichever they are", 10: "A lost phone tells little",
+	"Enough phones, whichever they are", "Proved the same", "A lost phone tells little", "Copied with no server", "Seen with no server",
 }
 
 // examples is how many breaches of one claim are printed.
@@ -47,6 +47,7 @@ func Judge(records []record.Record) *Verdict {
 	for _, rule := range []func(*history, *Verdict){
 		judgeFinal, judgeServerDisks, judgePhoneDisks, judgeContent, judgeIdentity,
 		judgePositions, judgeFirstStamps, judgeOrder, judgeSeen, judgeStandings, judgeRows, judgeAnswers, judgeCalms, judgeFingerprints,
+		judgeTrials, judgeScreens, judgeAbsences,
 	} {
 		rule(h, v)
 	}

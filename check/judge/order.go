@@ -75,17 +75,21 @@ func judgeFirstStamps(h *history, v *Verdict) {
 func judgeOrder(h *history, v *Verdict) {
 	for _, s := range h.from(record.Export, record.Chart) {
 		judgePositionOrder(s, v)
-		last := map[string]*write{}
-		for _, line := range s.Lines {
-			w := h.byID[line.ID]
-			if w == nil || w.Author == "" {
-				continue
-			}
-			if before := last[w.who]; before != nil {
-				v.hold(authorOrder, before.turn <= w.turn, "%v is listed before %v", before, w)
-			}
-			last[w.who] = w
+		judgeAuthorOrder(h, v, authorOrder, s)
+	}
+}
+
+func judgeAuthorOrder(h *history, v *Verdict, claim Claim, s view) {
+	last := map[string]*write{}
+	for _, line := range s.Lines {
+		w := h.byID[line.ID]
+		if w == nil || w.Author == "" {
+			continue
 		}
+		if before := last[w.who]; before != nil {
+			v.hold(claim, before.turn <= w.turn, "%v is listed before %v", before, w)
+		}
+		last[w.who] = w
 	}
 }
 

@@ -12,6 +12,9 @@ type Record struct {
 	Probe *Probe `json:"probe,omitempty"`
 	Fault *Fault `json:"fault,omitempty"`
 	Calm  *Calm  `json:"calm,omitempty"`
+
+	Screen  *Screen  `json:"screen,omitempty"`
+	Absence *Absence `json:"absence,omitempty"`
 }
 
 // Sent is a write, recorded before it leaves the client. A write that is sent again keeps its Ref.
@@ -80,9 +83,11 @@ const Destroyed = "phone lost with the server"
 // Upgraded is the fault after which the site is on a later release.
 const Upgraded = "site upgraded"
 
-// A Calm is a spell, just ended, in which the site was whole and nothing was done to it.
+// A Calm is a spell, just ended, in which nothing was done to the site. It was whole, unless it had no server.
 type Calm struct {
 	What   string `json:"what"`
 	Length int64  `json:"length"`          // in milliseconds
 	Stall  int64  `json:"stall,omitempty"` // the machine's own longest, if that was measured; it excuses nothing
+
+	NoServer bool `json:"no_server,omitempty"`
 }

@@ -12,6 +12,9 @@ const (
 	PhoneDisk  Source = "phone-disk"  // a stopped phone's folder
 	// AllButTwo is what a round's phones give together, without two of them. Their shares can be read only so.
 	AllButTwo Source = "all-but-two"
+	// Trial is the history that a blank server rebuilt from copies of the phones' folders, with two phones left out.
+	// The real phones never meet that server, so its stamps do not count.
+	Trial Source = "trial"
 )
 
 // The standings of a site or a chart.
@@ -45,6 +48,9 @@ type View struct {
 	Fold        string `json:"fold,omitempty"` // a digest of a complete chart's clinical state
 
 	Excepted []string `json:"excepted,omitempty"` // the phones that other exceptions name
+
+	Absent  []string `json:"absent,omitempty"`  // the phones that a trial left out
+	Unheard []string `json:"unheard,omitempty"` // the phones that its server said it had not heard
 
 	Listed  bool    `json:"listed,omitempty"` // Holes and Unnamed are the gaps of the same moment as Lines
 	Holes   []Hole  `json:"holes,omitempty"`

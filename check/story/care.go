@@ -23,18 +23,22 @@ func (s *site) dayIsCalm() {
 	})
 }
 
-// nursesDisagree has two nurses triage and dose one patient with no server. The milder triage is stamped last.
+// nursesDisagree has two nurses triage and dose one patient with no server. The milder triage is stamped last. Each works
+// with no other phone in reach, since a dose that could have been seen through a hub would raise a third alert.
 func (s *site) nursesDisagree() {
 	v := s.servers[0]
 	nurses := s.draw(2)
 	patient := client.Patient("P-disputed")
 	s.destroy(v)
+	killPhones(s.phones...)
 	for i, category := range []string{"red", "green"} {
+		s.boot(nurses[i])
 		nurses[i].chart(patient, "triage", `{"category":"`+category+`"}`)
 		nurses[i].chart(patient, "drug_dose", `{"drug":"morphine","order":"o","due":1}`)
+		killPhones(nurses[i])
 	}
-	killPhones(nurses[1])
 	s.serve(v)
+	s.work(without(s.phones, nurses[1])...)
 	must(nurses[0].reaches(nurses[0].chart(patient, "note", `{}`), record.Safe))
 	s.work(nurses[1])
 	s.recovers(v)

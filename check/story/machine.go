@@ -6,6 +6,8 @@ import (
 	"context"
 	"os"
 	"time"
+
+	"lifeboat/check/record"
 )
 
 // The two time limits are the product's only where the machine runs it. So a timed spell first waits for the machine to
@@ -41,6 +43,13 @@ func (s *site) awaitSteadyMachine() {
 			return
 		}
 	}
+}
+
+// calmWithNoServer records a spell of an outage in which nothing is done to the site.
+func (s *site) calmWithNoServer(what string, length time.Duration) {
+	s.awaitSteadyMachine()
+	stall := s.stallDuring(func() { time.Sleep(length) })
+	s.log.Add(record.Record{Calm: &record.Calm{What: what, Length: length.Milliseconds(), Stall: stall.Milliseconds(), NoServer: true}})
 }
 
 // calm times the writes of a spell in which nothing is done to the site.

@@ -18,6 +18,7 @@ const writesPerSecond = 10
 type phone struct {
 	*client.Phone
 	who, name, dir string
+	ward           string
 	flags          []string
 	cmd            *exec.Cmd
 	hush           func() // ends its load
@@ -35,9 +36,14 @@ func (s *site) enrol(v *server, name string) *phone {
 }
 
 // join adds a phone to the site, and leaves it switched off.
-func (s *site) join(v *server, name string) *phone {
+func (s *site) join(v *server, name string, inviteFlags ...string) *phone {
 	p := s.newPhone(name, name)
-	s.run("phone", "join", "--data", p.dir, "--wait", patience.String(), s.run("invite", "--data", v.dir, "--name", name))
+	invite := append([]string{"invite", "--data", v.dir, "--name", name}, inviteFlags...)
+	if len(s.wards) > 0 {
+		p.ward = slices.MinFunc(s.wards, func(a, b string) int { return len(s.inWard(a)) - len(s.inWard(b)) })
+		invite = append(invite, "--ward", p.ward)
+	}
+	s.run("phone", "join", "--data", p.dir, "--wait", patience.String(), s.run(invite...))
 	s.phones = append(s.phones, p)
 	return p
 }

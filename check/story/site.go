@@ -33,6 +33,7 @@ type site struct {
 	random   *rand.Rand
 	servers  []*server
 	phones   []*phone // those in use
+	wards    []string // if there are any, a new phone joins the one with the fewest
 	started  []*exec.Cmd
 	progress io.Writer
 	logs     *os.File // every process's standard error

@@ -43,7 +43,7 @@ func Short() []Act {
 // Doors is the act that tries every way in at servers of every role.
 func Doors() []Act { return []Act{rolesChanged} }
 
-// Full is every act. Those that need the site in a known state come first and last, and the rest in an order drawn from seed.
+// Full is every act for a site with no wards. Those that need the site in a known state come first and last, and the rest in an order drawn from seed.
 func Full(seed uint64) []Act {
 	middle := []Act{
 		serverKilled, serverKilled, serverKilled, phonesKilled, phonesKilled, serverDestroyed, serverRestored, phoneRestored,
@@ -102,12 +102,28 @@ func Full(seed uint64) []Act {
 	return slices.Concat(first, middle, last)
 }
 
+// Wards are those of the site on which InWards is played.
+var Wards = []string{"North", "South"}
+
+// InWards is the acts for a site with Wards, most of which have no server. Those that read every phone's folder come
+// before those that add a holder and the apps, whose folders cannot be read that way.
+func InWards() []Act {
+	return []Act{
+		{"with no server, every two phones in turn are left out of a rebuild", (*site).anyTwoPhonesAreLost},
+		{"with no server, hubs and phones fail one after another", (*site).outageIsLong},
+		{"every disk is searched, and the server restarts with no kit", (*site).disksAreSearched},
+		{"a reader and a holder keep the only other copies", (*site).rolesAreLimited},
+		{"with no server, three nurses share a chart while hubs and apps fail", (*site).nursesShareAChart},
+	}
+}
+
 // A Story is a run of acts on a new site.
 type Story struct {
 	Lifeboat client.Lifeboat
 	Earlier  client.Lifeboat // if set, the site begins on this release, and is upgraded at work
 	Dir      string          // an empty folder, for the site, its processes' log and the record
 	Seed     uint64
+	Wards    []string // the phones are spread over these, if there are any
 	Acts     []Act
 	Progress io.Writer
 }
@@ -122,7 +138,7 @@ func (t Story) Play(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s := &site{ctx: ctx, lifeboat: t.Lifeboat, dir: t.Dir, log: log, progress: t.Progress, random: rand.New(rand.NewPCG(t.Seed, 2)), hush: func() {}}
+	s := &site{ctx: ctx, lifeboat: t.Lifeboat, dir: t.Dir, wards: t.Wards, log: log, progress: t.Progress, random: rand.New(rand.NewPCG(t.Seed, 2)), hush: func() {}}
 	defer func() {
 		thrown := recover()
 		s.close()
