@@ -36,7 +36,17 @@
 //     freeze, restore and theft. After each of ten changes, every token, slip and sign-in that there has been is tried at
 //     every running server: live, revoked, used, made again, signed out, and expired by dating its file back.
 //
-// At the end the site rests, the server is destroyed once more, and a blank one must reach the same fingerprint.
+// A second site has two wards, the same load, and a record and a verdict of its own. It mostly has no server:
+//
+//   - Copies: Every phone is killed, once among long backlogs and once with no copy to spare. Each time, copies of their
+//     folders rebuild 21 blank servers, one without each two phones.
+//   - Hubs: They and other phones are killed and frozen. Then an author is destroyed, with a hub, with any other phone, and
+//     with the restoring of one from a backup.
+//   - Disks: Every folder is searched for records, and the server is started with no kit and no phone in reach.
+//   - A reader and a holder: They are an author's only company, and then the holder alone meets a blank server.
+//   - Apps: Three native ones share a chart. One is cut off and frozen, both hubs are killed, and one is restored from a backup.
+//
+// At the end each site rests, its server is destroyed once more, and a blank one must reach the same fingerprint.
 //
 // # What the judge demands
 //
@@ -64,15 +74,21 @@
 //   - Promise 7. No strangers: Every event was sent by a client, under that author's name; only the rebuild from a corrupted
 //     disk may say that it does not know the name. Strangers' writes never get in, and their disks get no record. Nor does a
 //     revoked server's. A live token holds in every role, and no server honours a token, slip or sign-in that has ended. One
-//     that no phone has reached gives no record for them.
+//     that no phone has reached gives no record for them. No file has a record in the clear, a locked server gives
+//     none, and a reader or a holder takes no write.
 //   - Promise 8. Enough phones: Three times the server dies under load, and only `phones_needed` phones, drawn afresh, meet
 //     its replacement. They bring back all that it had two syncs before.
-//   - Promise 10. A lost phone tells little: Those phones' folders, read one by one, do not give the old pages.
+//   - Promise 10. A lost phone tells little: Those phones' folders, read one by one, do not give the old pages. A holder's gives
+//     no record.
 //   - Promise 11. Copied with no server: With no server, every phone's write becomes `copied`. Two phones are then destroyed
-//     under load, and the final history has every write that they were told was copied.
+//     under load, and the final history has every write that they were told was copied. Without any two phones, a blank
+//     server gets every copied write once and in its author's order, and lists both phones as unheard.
+//   - Promise 12. Seen with no server: With nothing else wrong, an app shows a colleague's record within 2 s, and once. It
+//     calls no dose plainly due while it lacks a record of that chart that is over 25 s old, or a phone of the ward has been
+//     gone that long. It names that phone, and calls the dose due again once all are heard.
 //
 // It does not see the browser app, the times on stamps, forgeries inside the protocol, phones with a scope, or a site of more
-// than two dozen phones. Its two time limits are in promise 5's demands. Before it times anything it waits up to a minute for
+// than two dozen phones. Its time limits are under promises 5 and 12. Before it times anything it waits up to a minute for
 // the machine to be steady, and it prints the machine's own longest stall beside the result. No stall excuses a miss, so an
 // overloaded machine can still fail. Elsewhere a minute's wait counts as a hang.
 //
