@@ -70,16 +70,16 @@ func (a *App) Join(ctx context.Context, link string) error {
 	return a.call(ctx, "join", string(quote(link)), nil)
 }
 
-// Send records a form. The write is local once the app has answered.
-func (a *App) Send(ctx context.Context, w Write) error {
+// Send records a form, and gives its id. The write is local once the app has answered.
+func (a *App) Send(ctx context.Context, w Write) (string, error) {
 	w.Form = true
 	a.log.Add(record.Record{Who: a.who, Sent: w.sent(a.name)})
 	told := record.Told{Ref: w.Ref, State: record.Local}
 	if err := a.call(ctx, "write", w.line(), &told.ID); err != nil {
-		return err
+		return "", err
 	}
 	a.log.Add(record.Record{Who: a.who, Told: &told})
-	return nil
+	return told.ID, nil
 }
 
 // Look does what an open chart does to refresh itself, and records what it then shows.

@@ -20,9 +20,11 @@ func (s *site) nursesShareAChart() {
 	v := s.servers[0]
 	hubs := s.powerHubs()
 	nurses := []*nurse{s.enrolNurse("nurse-a"), s.enrolNurse("nurse-b"), s.enrolNurse("nurse-c")}
-	must(nurses[0].Send(s.ctx, client.NewWrite(sharedPatient, "register", `{"name":"Shared","ward":"`+Wards[0]+`"}`)))
-	must(nurses[0].Send(s.ctx, client.NewWrite(sharedPatient, "drug_order", `{"dose":"5 mg","drug":"morphine","every_h":4,"route":"IV","shape":"scheduled"}`)))
+	stay := get(nurses[0].Send(s.ctx, client.NewWrite(sharedPatient, "register", `{"name":"Shared","ward":"`+Wards[0]+`"}`)))
+	order := `{"dose":"5 mg","drug":"morphine","every_h":4,"route":"IV","shape":"scheduled","stay":"` + stay + `"}`
+	get(nurses[0].Send(s.ctx, client.NewWrite(sharedPatient, "drug_order", order)))
 	for _, n := range nurses {
+		n.stay = stay
 		s.attend(n)
 		defer func() { n.hush() }()
 	}

@@ -21,6 +21,7 @@ var sharedPatient = client.Patient("P-shared")
 type nurse struct {
 	*client.App
 	who, name, dir string
+	stay           string // the patient's; the app would add it to a body that had none, which would then differ from what was sent
 	cmd            *exec.Cmd
 	screen         atomic.Pointer[record.Screen] // the latest
 	hush           func()                        // ends her reading and writing
@@ -46,8 +47,8 @@ func (s *site) attend(n *nurse) {
 		var both sync.WaitGroup
 		both.Go(func() {
 			client.Repeat(ctx, 1.0/3, func() {
-				body := fmt.Sprintf(`{"dose":"%d mg","drug":"paracetamol","order":"none"}`, time.Now().UnixMicro()%1000+1)
-				_ = n.Send(ctx, client.NewWrite(sharedPatient, "drug_dose", body)) // her app may have been killed
+				body := fmt.Sprintf(`{"dose":"%d mg","drug":"paracetamol","order":"none","stay":%q}`, time.Now().UnixMicro()%1000+1, n.stay)
+				_, _ = n.Send(ctx, client.NewWrite(sharedPatient, "drug_dose", body)) // her app may have been killed
 			})
 		})
 		client.Repeat(ctx, 5, func() {
