@@ -17,6 +17,7 @@ import (
 func (s *site) anyTwoPhonesAreLost() {
 	v := s.servers[0]
 	s.beginOutage()
+	s.hush() // or the outside system would write to servers whose history is thrown away
 	s.pileUp()
 	time.Sleep(s.moment())
 	s.tryWithoutEachTwo()
@@ -30,6 +31,7 @@ func (s *site) anyTwoPhonesAreLost() {
 	s.tryWithoutEachTwo()
 
 	s.work(s.phones...)
+	s.watch()
 	s.serve(v)
 	s.recovers(v)
 }
