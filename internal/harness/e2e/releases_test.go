@@ -30,9 +30,9 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		run(t, "kit", "check", "--kit", old.path("kit"), "--data", old.path("server"))
 		run(t, "verify", "--data", old.path("server"))
 		run(t, "verify", "--data", old.path("phone"))
-		old.readsAs("server.jsonl", "export", "--partial", "--data", old.path("server"))
+		old.readsAs("server.jsonl", "export", "--partial", "--data", old.path("server"), "--kit", old.path("kit"))
 		check(t, os.RemoveAll(old.path("server/shelf")))
-		old.readsAs("server.jsonl", "export", "--partial", "--data", old.path("server"))
+		old.readsAs("server.jsonl", "export", "--partial", "--data", old.path("server"), "--kit", old.path("kit"))
 		old.readsAs("phone.jsonl", "phone", "export", old.path("phone"))
 		if st := boot(t, old.path("phone")); !st.Enrolled || st.Self.Name != "amal" || st.Local != 1 {
 			t.Errorf("%s: the phone should be amal, with one write to send; it is %+v", kit, st)
@@ -98,10 +98,11 @@ func TestKeepThisRelease(t *testing.T) {
 
 	check(t, os.Remove(filepath.Join(first.dir, "control")))
 	check(t, os.CopyFS(s.path("server"), os.DirFS(first.dir)))
+	check(t, os.WriteFile(s.path("server/shelf/.encrypted/keep"), nil, 0o644)) // git keeps no empty folder, and this one is a mark
 	check(t, os.CopyFS(s.path("phone"), os.DirFS(live.path("amal"))))
 	for name, args := range map[string][]string{
 		"kit":          {"kit", "print", "--kit", live.kit},
-		"server.jsonl": {"export", "--partial", "--data", first.dir},
+		"server.jsonl": {"export", "--partial", "--data", first.dir, "--kit", live.kit},
 		"phone.jsonl":  {"phone", "export", live.path("amal")},
 	} {
 		check(t, os.WriteFile(s.path(name), []byte(run(t, args...)), 0o644))

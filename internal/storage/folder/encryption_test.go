@@ -157,10 +157,13 @@ func TestTheLongestVitalValueOutlivesItsRecordOnceEncrypted(t *testing.T) {
 	storetest.Want(t, st, "note", make([]byte, 255))
 }
 
+// unencryptedReleases matches the kept folders of each release before 0.7.0.
+const unencryptedReleases = "../../harness/e2e/testdata/0.[1-6].0/"
+
 // The upgrade runs in the background, so each life is cut at another point of it, which the test does not choose.
 // upgrade_steps_test.go cuts once, at every step.
 func TestEveryReleasesStoresAreEncryptedInPlaceThroughPowerCuts(t *testing.T) {
-	releases := must(filepath.Glob("../../harness/e2e/testdata/*/kit"))
+	releases := must(filepath.Glob(unencryptedReleases + "kit"))
 	if len(releases) < 4 {
 		t.Fatalf("the releases' folders are missing: %v", releases)
 	}

@@ -102,8 +102,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestEveryReleasesFoldersAreEncryptedAfterAPowerCutAtAnyStep(t *testing.T) {
-	const releases = "../../harness/e2e/testdata/*/"
-	folders := slices.Concat(must(filepath.Glob(releases+"server")), must(filepath.Glob(releases+"phone")))
+	folders := slices.Concat(must(filepath.Glob(unencryptedReleases+"server")), must(filepath.Glob(unencryptedReleases+"phone")))
 	if len(folders) < 8 {
 		t.Fatalf("the releases' folders are missing: %v", folders)
 	}
