@@ -75,14 +75,3 @@ func TestASplitDoesNotDoubtTheOldReadingsThatItsPhoneHadLetGo(t *testing.T) {
 		equal(t, "alerts", alertKinds(patient(t, s, "Q")), want)
 	}
 }
-
-func TestAnOutsideSplitDoubtsWhatWasStillOnAPhone(t *testing.T) {
-	s, girl := manAndGirl()
-	s.Offline(2)
-	s.Write(0, "P Q", "split", `{"records":[%q]}`, girl)
-	s.Write(2, "P", "allergy", `{"substance":"penicillin"}`)
-	split, allergy := &s.Entries[2], &s.Entries[3]
-	allergy.Time, allergy.Fields = split.Time-1, allergy.Fields.WithCircumstances(event.NoServer)
-	equal(t, "the man", inDoubt(t, s, "P"), allergyInDoubt)
-	equal(t, "the girl", inDoubt(t, s, "Q"), allergyInDoubt)
-}

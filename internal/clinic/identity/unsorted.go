@@ -78,7 +78,7 @@ func (p *Person) unawareOf(split *record.Record) func(*record.Record) bool {
 		if split.Knew(merge) {
 			seen.Add(merge)
 		}
-		if split.Knew(merge) || merge.Knew(split) || merge.ByOutsider() || split.ByOutsider() && merge.Before(split) {
+		if split.GoesBy(merge) || merge.Knew(split) || merge.ByOutsider() {
 			aware.Add(merge)
 		}
 	}
@@ -98,7 +98,7 @@ func (p *Person) unawareOf(split *record.Record) func(*record.Record) bool {
 			return true
 		case r.ByOutsider():
 			return false
-		case split.Before(r) && !split.Names(r), split.ByOutsider() && split.ListedBefore(r): // it may have waited on its phone
+		case split.Before(r) && !split.Names(r), split.ByOutsider() && !split.SentFromOutsideAfter(r):
 			return !r.Knew(split)
 		}
 		// An outside system names nothing that it had seen, and a phone lets old observations go.

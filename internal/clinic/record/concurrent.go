@@ -50,7 +50,8 @@ func (k Knowledge) WroteAfter(r, other *Record) bool {
 
 // IsAbout reports whether a record's author took a wristband for that record's patient's.
 func (k Knowledge) IsAbout(r *Record, band string) bool {
-	if r.Band() == band || len(k.Merges) == 0 || r.ByOutsider() && k.Merges.Last().Before(r) {
+	missed := func(merge *Record) bool { return !r.SentFromOutsideAfter(merge) }
+	if r.Band() == band || !slices.ContainsFunc(Tail(k.Merges, LeastReach), missed) {
 		return true
 	}
 	return k.OpenedWith(r, band)
@@ -124,9 +125,13 @@ const MostTies = 64
 // Knew reports whether a record was written by someone who held another.
 func (r *Record) Knew(other *Record) bool { return r.Names(other) || other.Before(r) && r.Held(other) }
 
-// GoesBy is knew, for a merge. An outside system is taken to go by those that came before its write.
-func (r *Record) GoesBy(merge *Record) bool {
-	return r.Knew(merge) || r.ByOutsider() && merge.Before(r)
+// GoesBy reports whether a record's author took a merge into account.
+func (r *Record) GoesBy(merge *Record) bool { return r.Knew(merge) || r.SentFromOutsideAfter(merge) }
+
+// SentFromOutsideAfter reports whether an outside system wrote the record when a server already had another. The system is
+// then taken to know of that one. It cannot know of one that was written earlier, but was still waiting on a phone.
+func (r *Record) SentFromOutsideAfter(other *Record) bool {
+	return r.ByOutsider() && other.Before(r) && other.ListedBefore(r)
 }
 
 // ByOutsider reports whether an outside system wrote the record. Those are shown no chart, and choose a key for themselves.
