@@ -107,7 +107,7 @@ func (s *Server) ChangeKit(root trust.Secret) error {
 	held := s.heldSoFar()
 	change := &roster.KitChange{Lineage: kit, Agreements: poll.agreements, HandoverKey: [32]byte(s.cfg.HandoverKeys[0].PublicKey().Bytes())}
 	for _, other := range s.roster.Servers() {
-		if other.Key != s.Key() {
+		if other.Key != s.Key() && !s.roster.MadeWithKit(other.Key, kit) {
 			change.Servers = append(change.Servers, other.Key)
 		}
 	}
