@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/lan"
 	"lifeboat/internal/service/app/native"
+	"lifeboat/internal/service/zones"
 )
 
 type phoneAppOptions struct {
@@ -53,6 +54,10 @@ func (o phoneAppOptions) run(cmd *cobra.Command) (err error) {
 	outliveReaders()
 	if o.SyncPeriod <= 0 {
 		return fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.SyncPeriod)
+	}
+	// A platform may give an offset such as GMT+03:00. The engine ignores that, and the app must still start.
+	if !o.shell && o.Zone != "" && zones.Name(o.Zone) == "" {
+		return fmt.Errorf("--zone %.80q is not the name of a time zone, such as Africa/Nairobi", o.Zone)
 	}
 	o.Servers, o.Port, o.Version, o.Log = o.servers, int(o.port), versionText(), newLog(cmd)
 	if o.binder != "" {

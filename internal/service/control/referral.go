@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/access"
@@ -32,6 +34,17 @@ type ReferRequest struct {
 	Patient string `json:"patient"`
 	Sender  string `json:"sender"`
 	referral.Letter
+}
+
+// check refuses text that is far longer than a letter, since it goes on the receiver's chart and papers.
+func (r ReferRequest) check() error {
+	const mostCharacters = 4000
+	for _, text := range []string{r.To, r.Reason, r.Transport, r.Contact, r.ContactThere, r.Sender} {
+		if n := utf8.RuneCountInString(text); n > mostCharacters {
+			return BadReferral{fmt.Errorf("the text that starts %.30q has %d characters; each part of a referral's letter has at most %d", text, n, mostCharacters)}
+		}
+	}
+	return nil
 }
 
 // An AdmitRequest brings a referral from another site.
@@ -115,6 +128,9 @@ func judgeSite(ctx context.Context, backend cases.Backend) (*judgedSite, error) 
 // Refer makes a patient's referral, signed by the server. An ambulance does not wait for a rebuild, so neither does
 // this: the file then says that it may be incomplete.
 func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (made referral.Made, _ error) {
+	if err := request.check(); err != nil {
+		return made, err
+	}
 	site, err := judgeSite(ctx, backend)
 	if err != nil {
 		return made, err
@@ -146,6 +162,9 @@ func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (ma
 
 // Admit takes in a referral, unless that is a dry run. Each write's id comes from its contents, so sending one again adds nothing.
 func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (admitted Admitted, _ error) {
+	if len(request.Ward) > admission.MaxNameBytes {
+		return admitted, BadReferral{fmt.Errorf("a ward's name is at most %d bytes", admission.MaxNameBytes)}
+	}
 	contents, err := referral.Open(request.File, request.Code)
 	if err != nil {
 		return admitted, badIfRefused(err)

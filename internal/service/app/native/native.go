@@ -62,7 +62,9 @@ func Open(cfg Config) (*Phone, error) {
 	if p.settings, err = loadSettings(filepath.Join(own, "settings.json")); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	p.openSite()
+	if p.openSite(); errors.Is(p.failure, durable.ErrLocked) {
+		return nil, errors.Join(p.failure, lock.Close())
+	}
 	return p, nil
 }
 
