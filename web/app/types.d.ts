@@ -244,7 +244,7 @@ export interface Chart extends Page, Summary {
 
 /** Something to be done for a patient. */
 export interface Task {
-  kind: "dose" | "observations" | "tourniquet" | "packs" | "theatre" | "other";
+  kind: "dose" | "observations" | "tourniquet" | "packs" | "theatre" | "referral" | "other";
   due: number;
   since?: number;
   text?: string;

@@ -27,11 +27,12 @@ const (
 	Tourniquet   = "tourniquet"
 	Packs        = "packs"
 	Theatre      = "theatre"
+	Referral     = "referral" // a referred patient came with this wristband, and was given the chart that the task names
 	Other        = "other"
 )
 
-// dueAfter is how long after its start each kind of task is due, if staff gave no time. Any other is due at once.
-var dueAfter = map[string]time.Duration{Tourniquet: 2 * time.Hour, Packs: 24 * time.Hour, Theatre: 24 * time.Hour}
+// dueAfter is how long after its start each kind of recorded task is due, if staff gave no time. Any other is due at once.
+var dueAfter = map[string]time.Duration{Tourniquet: 2 * time.Hour, Packs: 24 * time.Hour, Theatre: 24 * time.Hour, Referral: 0}
 
 // observeEvery is how often vital signs are due in each triage category, if the last set gave no interval.
 var observeEvery = map[string]time.Duration{"red": time.Hour, "yellow": 4 * time.Hour}
@@ -102,7 +103,8 @@ func (o *Open) Observe(r *record.Record) {
 
 // KindOf gives the kind of task that a record opens or closes.
 func KindOf(r *record.Record) string {
-	if kind := event.PlainName(r.Field("task")); dueAfter[kind] != 0 {
+	kind := event.PlainName(r.Field("task"))
+	if _, known := dueAfter[kind]; known {
 		return kind
 	}
 	return Other

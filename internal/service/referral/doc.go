@@ -7,7 +7,8 @@
 //  2. A file says that it is complete only if its sender knew of nothing that it lacks.
 //  3. Nothing is written until the whole file has been decrypted and its signature checked.
 //  4. Each record that is taken in names its origin, and is written once however many files bring it.
-//  5. A file never opens an order, and never writes on the chart of a different person who has the same wristband number.
+//  5. A file never opens an order, and none of its records goes on another chart that has the same wristband number.
+//     If that chart is in care, it gets one task, which names the referred patient's chart.
 //
 // # The file
 //

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/trust"
@@ -50,6 +51,7 @@ type Intake struct {
 
 	contents Contents
 	chart    *clinic.Patient
+	wearer   *clinic.Patient     // the chart that the patient's own wristband opens here, if that is another and is in care
 	copies   map[string]event.ID // the records that stand here for each origin
 	have     map[string]bool     // the origins of the chart's records
 }
@@ -81,6 +83,9 @@ func Plan(site clinic.Site, siteKey trust.Key, c Contents) (in Intake, err error
 		in.Records, in.New = len(lines), len(in.unseen(lines))
 		if in.chart.Records == 0 || in.New < in.Records {
 			return in, in.check()
+		}
+		if in.chart.InCare() {
+			in.wearer = in.chart
 		}
 	}
 	return in, phrase.Error("referral.wristbandTaken", "wristband", c.Cover.Wristband)
@@ -122,14 +127,18 @@ func (in Intake) check() (err error) {
 // Write records what is new, in a ward and in a carer's name. If it is cut short, planning again writes the rest.
 // The cover goes last, so a chart that has it has everything.
 func (in Intake) Write(ward, carer string, submit func(event.Write) (event.ID, error)) (err error) {
-	write := func(kind string, body fields) (id event.ID) {
+	writeOn := func(key, kind string, body fields) (id event.ID) {
 		if err == nil {
-			id, err = submit(event.Write{Entities: []event.Entity{{Type: record.PatientType, Key: in.Patient}}, Kind: kind, Body: bodyOf(body)})
+			id, err = submit(event.Write{Entities: []event.Entity{{Type: record.PatientType, Key: key}}, Kind: kind, Body: bodyOf(body)})
 		}
 		return id
 	}
+	write := func(kind string, body fields) event.ID { return writeOn(in.Patient, kind, body) }
 	c, stay := in.contents, in.chart.Stay
 	if !in.have[c.Arrival.Origin] {
+		if in.wearer != nil { // whoever scans the wristband must learn that its allergies may be on another chart
+			writeOn(in.wearer.Key, record.KindTask, fields{"task": tasks.Referral, "text": in.Patient, "stay": in.wearer.Stay, "by": carer})
+		}
 		arrival := in.asOwn(c.Arrival)
 		if in.chart.InCare() && in.chart.Discharged == "" { // nobody recorded their leaving. As an arrival, it replaces no detail in silence.
 			arrival["admit"], arrival["stay"] = true, stay

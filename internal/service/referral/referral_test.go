@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/trust"
@@ -143,15 +144,28 @@ func TestAPatientWhoIsSentBackKeepsOneChart(t *testing.T) {
 	from.expect("the chart", from.state("P"), "Omar Haddad red, 2 stays, 3 allergies, 2 tasks, 1 doses, 1 orders, 0 alerts")
 }
 
-func TestAnotherPersonsWristbandIsNotWrittenOn(t *testing.T) {
+// The chart may be another person's, or that of the same patient, who was scanned at the gate before their file came.
+func TestAChartWithThePatientsWristbandGetsOnlyATaskThatLeadsToTheirs(t *testing.T) {
 	for _, name := range []string{"Sara Ali", "", "Omar Haddad"} {
 		from, to := twoHospitals(t)
 		to.Write(1, "P", "register", `{"name":%q,"admit":true,"ward":"C"}`, name)
 		in := to.admit(from.refer("P"))
-		to.expect("the records of "+name, to.chart("P").Records, 1)
 		to.expect("the referred patient", to.state(in.Patient), omar)
 		to.expect("the second time", to.admit(from.refer("P")).Patient, in.Patient)
+		wearer := to.chart("P")
+		to.expect("the records of "+name, wearer.Records, 2)
+		if open := wearer.Open.Recorded; len(open) != 1 || open[0].Kind != tasks.Referral || open[0].Text != in.Patient {
+			t.Errorf("the tasks of %q are %+v", name, open)
+		}
 	}
+}
+
+func TestTheChartOfSomebodyWhoHasLeftIsNotWrittenOn(t *testing.T) {
+	from, to := twoHospitals(t)
+	to.Write(1, "P", "register", `{"name":"Sara Ali","admit":true}`)
+	to.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	to.expect("the referred patient", to.state(to.admit(from.refer("P")).Patient), omar)
+	to.expect("her records", to.chart("P").Records, 2)
 }
 
 func TestAFileHoldsNothingOfAnotherPatient(t *testing.T) {

@@ -14,7 +14,7 @@ import { taskLines } from "./tasks.js";
 /** @import { DueRow } from "../types.js" */
 
 const firstRows = 6;
-const kinds = ["tourniquet", "packs", "theatre", "dose", "observations", "other"];
+const kinds = ["tourniquet", "packs", "theatre", "dose", "observations", "referral", "other"];
 
 /**
  * @param {DueRow} task
