@@ -34,7 +34,8 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 	record.KindAllergy: drugRecords,
 	record.KindDose:    drugRecords,
 	record.KindAcknowledge: func(k record.Knowledge, p person) record.History {
-		return lateRecords(k, p.History, p.drugList()).Of(record.KindDose)
+		late, _ := lateRecords(k, p.History, p.drugList())
+		return late.Of(record.KindDose)
 	},
 }
 

@@ -13,7 +13,7 @@ import (
 
 // lateArrivals raises doses and allergies that others may have acted without.
 func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History, list *drugs.List) {
-	late := lateRecords(k, h, list)
+	late, unseen := lateRecords(k, h, list)
 	open := openCourses(in, k, late.Of(record.KindDose), h.Of(record.KindAcknowledge))
 	isOpen := map[*record.Record]bool{}
 	for _, r := range slices.Concat(open...) {
@@ -24,18 +24,25 @@ func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History, list *
 		raiseShared(in, open)
 	}
 	for _, r := range late {
+		headline := phrase.Say("alert.late")
+		if unseen[r] {
+			headline = phrase.Say("alert.unseen")
+		}
 		switch {
 		case r.Kind == record.KindAllergy:
-			in.Raise(record.AlertLate, phrase.Say("alert.late"), record.History{r}, Describe)
+			in.Raise(record.AlertLate, headline, record.History{r}, Describe)
 		case in.Site.EachLateDose || isOpen[r] && !shared:
-			in.Raise(record.AlertLate, phrase.Say("alert.late"), record.History{r}, Describe).Acknowledged = !isOpen[r]
+			in.Raise(record.AlertLate, headline, record.History{r}, Describe).Acknowledged = !isOpen[r]
 		}
 	}
 }
 
 // lateRecords picks out the late doses and allergies. One that colleagues could see without a server is late only if one of
 // them acted without it. Any other is late if it was slow to reach a server, or was missed after a server's loss.
-func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late record.History) {
+// Of those, unseen has the ones that a server had on time, and that were missed by a colleague who had no server.
+func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late record.History, unseen map[*record.Record]bool) {
+	unseen = map[*record.Record]bool{}
+	offline := func(r *record.Record) bool { return r != nil && r.Entry.Fields.WrittenWhile(event.NoServer) }
 	records := h.Of(record.KindAllergy, record.KindOrder, record.KindDose)
 	named := map[event.ID]bool{} // by a colleague
 	for _, r := range records {
@@ -56,13 +63,14 @@ func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late r
 		}
 		if r.Kind != record.KindOrder && isLate(r) {
 			late = append(late, r)
+			unseen[r] = offline(nextTerm) && !offline(r) && !r.SlowToArrive()
 		}
 		if r.Kind != record.KindAllergy && r.Position.Seq != 0 {
 			next = r
 		}
 	}
 	slices.Reverse(late)
-	return late
+	return late, unseen
 }
 
 // missed reports whether drugs were ordered or given, under a new server, without a record of the old one.

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
 
@@ -65,4 +66,14 @@ func TestAcknowledgingOneDoseCoversNoOther(t *testing.T) {
 	writeLate(s, "drug_dose", morphine, morphine)
 	s.Write(2, "P", "acknowledge", `{"alert":"late:%s"}`, s.Entries[1].ID)
 	equal(t, "alerts", openTexts(site(s)), []string{"Arrived late: Given: morphine by phone 1 at 02:00 on 1 Mar."})
+}
+
+func TestADoseThatWentStraightToTheServerIsNotSaidToHaveArrivedLate(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
+	s.NewTerm()
+	s.Write(2, "P", "drug_dose", `{"drug":"ketamine"}`)
+	s.Entries[1].Fields = s.Entries[1].Fields.WithCircumstances(event.NoServer)
+	equal(t, "alerts", openTexts(site(s)), []string{"A colleague acted without seeing this: Given: morphine by phone 1 at 02:00 on 1 Mar."})
 }
