@@ -1,12 +1,15 @@
-# N584: small faults that testers left open
+# N584: small faults that testers found
 
-Open. Two testers (models) found them. None has a test yet, and none loses a record.
+Two testers (models) found them, and none lost a record. The one that is still open is now [N600](N600.md).
 
-| Where | What happens | Meanwhile |
+| What happened | Fix | Test |
 | --- | --- | --- |
-| Referrals | A referred patient who is first scanned at the gate, with no name, gets two charts. Their wristband opens the one without the allergies. | The app says to merge them. |
-| Wristbands | Cyrillic М-2 and Latin M-2 are two patients. To fold them would merge stored charts. | The app matches one to the other if it knows of it. |
-| Changing the kit | A server dies just after it restarts with the new kit, and its spare finishes the change. It stays revoked, even when given that kit. | Give it an empty folder. |
-| Queues and beds | At Ridgeback's size on a slow phone, 130 of about 450 charts were uncounted after a minute. | The screen says so. |
-| Bad input | `refer --reason` takes 120,000 characters. On an earlier build, `phone app` took an unknown `--zone`, and did not exit on a folder that `phone run` was using. | |
-| Copied phones | One seed of a story with cloned phones never settles. So it is on 0.6.0 too, and the cause is not known. | |
+| A referred patient was scanned at the gate before their file came. Their wristband then opened a chart with no allergies and no warning. | That chart gets a task, due at once, which names the other. | `TestAChartWithThePatientsWristbandGetsOnlyATaskThatLeadsToTheirs` |
+| A server died just after it restarted with the new kit, and its spare finished the change. It stayed revoked. | A change revokes no server that has opened a term with the new kit. [N601](N601.md) is what is left. | The story `kit-change-is-finished-by-another-server` |
+| `refer` and `admit` took a reason or a ward of 100,000 characters. `phone app` took an unknown `--zone`, and a folder that was in use. | Each is refused. | `TestMistakesAreNamedAndHarmNothing` |
+
+**Why the referral is not put on the nameless chart.** Two sites' wristbands can have the same numbers, and in a mass casualty many charts have no name. A wrong guess would give a stranger that patient's blood group.
+The task is written whatever the names are, since one name can be spelt in two scripts.
+
+**A story with cloned phones that never settled** was no fault of the engine. It cloned a phone, and later restored one of the two devices from an old backup. The server had heard that device, and cannot tell a wiped one from one in a locker.
+So the site was `whole`, but only as of that device's last report, and the script waited for that time to advance. Once the device was written off, it did.
