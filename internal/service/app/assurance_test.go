@@ -55,3 +55,28 @@ func TestAChartIsNotAsOfAServerThatLackedEarlierRecords(t *testing.T) {
 		})
 	}
 }
+
+// A replacement may answer for a chart just before it hears its last phone, and end this phone's first sync just after.
+// The site is then whole at every sync, so no change in its standing tells the app to ask again.
+func TestAChartsDoubtDoesNotOutlastTheSites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 1024)
+		nurse := s.enrol("nurse", "A")
+		s.write(patient("P-1"), "register", `{"ward":"A"}`)
+		look := func() Chart {
+			nurse.chart(Query{Key: "P-1"})
+			nurse.use(listHolds, onScreen)
+			return nurse.chart(Query{Key: "P-1"})
+		}
+		nurse.use(listHolds, onScreen)
+		if chart := look(); !chart.Complete {
+			t.Fatalf("at first the chart says %q", english.Of(chart.Lacks))
+		}
+		nurse.mu.Lock()
+		nurse.answers[patient("P-1")].standing = caughtUp
+		nurse.mu.Unlock()
+		if chart := look(); !chart.Complete {
+			t.Errorf("the site is whole, and the chart still says %q", english.Of(chart.Lacks))
+		}
+	})
+}

@@ -25,6 +25,7 @@ const (
 	rebuilding = "rebuilding"
 	gaps       = "gaps"
 	caughtUp   = "caught-up"
+	whole      = "whole"
 	checking   = "checking" // the app's own, until it has a list to go by
 )
 
@@ -62,7 +63,9 @@ func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration
 		last = &answer{term: engine.Term, site: engine.Standing}
 		a.answers[entity] = last
 	}
-	final = last.standing != "" && last.standing != rebuilding && a.listed.fresh() &&
+	// The site can fall short and be whole again between two syncs, so a doubt that no sync has shown may be over.
+	passing := last.standing == rebuilding || last.standing != whole && last.site == whole
+	final = last.standing != "" && !passing && a.listed.fresh() &&
 		!a.files().Card(entity).Owed && !a.files().Behind(entity)
 	if !final && time.Since(last.asked) >= period {
 		last.asked = time.Now()
