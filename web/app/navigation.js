@@ -104,8 +104,11 @@ async function content(screen) {
 
 async function show() {
   const screen = current();
-  const drawn = screen && (await content(screen));
-  if (!screen || screen !== current()) return;
+  if (!screen) return;
+  part("screen").ariaBusy = "true"; // the last screen stays on show until this one is ready
+  const drawn = await content(screen);
+  if (screen !== current()) return;
+  part("screen").ariaBusy = null;
   const backButton = stack.length > 1 && button(h("span", { "aria-label": t("tabs.back") }, "‹"), back, "back");
   carerButton.title = t("carer.switch");
   fill(part("top"), backButton, h("h1", {}, screen.title), carerButton);

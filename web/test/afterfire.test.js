@@ -117,11 +117,11 @@ test("after a fire", async (t) => {
     await sees("still counts as not heard");
     await sees("Nothing is known to be missing");
     await screenshot(page, "received");
+    await eventually(() => assert.equal(status().state, "caught-up"));
     assert.deepEqual(
       site.events().map((event) => [event.author, event.kind]),
       ["register", "note", "register"].map((kind) => ["ambulance", kind]),
     );
-    assert.equal(status().state, "caught-up");
   });
 
   await t.test("the phone returns, its records count once, and it shows its checkpoint", async () => {
@@ -160,7 +160,7 @@ test("after a fire", async (t) => {
     await press(page, "Accept the ticked records");
     await sees("1 record accepted");
     await page.getByRole("row", { name: "text: genuine" }).waitFor({ state: "detached" });
-    assert.deepEqual([status().events, status().for_review], [5, 2]);
+    await eventually(() => assert.deepEqual([status().events, status().for_review], [5, 2]));
   });
 
   await t.test("that restart has left the rebuild's proof as it was", () => {

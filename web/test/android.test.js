@@ -9,7 +9,7 @@ import { browserOnly, NativeApp } from "./native-app.js";
 import { NativePhone } from "./native.js";
 import { openConsole, press } from "./operator.js";
 import { Phone } from "./phone.js";
-import { eventually, patienceMs, scratchFolder, Site } from "./site.js";
+import { eventually, scratchFolder, Site } from "./site.js";
 
 test("a server offers the APK that lies beside it, to a phone with no certificate", async (t) => {
   const site = await Site.found();
@@ -37,7 +37,6 @@ test("a server offers the APK that lies beside it, to a phone with no certificat
   t.after(() => newPhone.close());
   const tab = await newPhone.newPage();
   await assert.rejects(tab.goto(address), /ERR_CERT_AUTHORITY_INVALID/);
-  tab.setDefaultTimeout(patienceMs);
   const downloading = tab.waitForEvent("download");
   await tab.locator("#details-button").click();
   await tab.locator("#proceed-link").click();

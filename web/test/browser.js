@@ -3,6 +3,7 @@ import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
+import { patienceMs } from "./site.js";
 
 /** The size of a small phone's screen. */
 export const phoneScreen = { viewport: { width: 390, height: 780 }, hasTouch: true, isMobile: true };
@@ -19,10 +20,10 @@ export const cameraFile = (home) => join(home, "camera.mjpeg");
  * @param {string | undefined} authority The path of a PEM certificate to trust.
  * @param {Parameters<typeof chromium.launchPersistentContext>[1]} [options]
  */
-export function openProfile(home, authority, options = {}) {
+export async function openProfile(home, authority, options = {}) {
   if (authority) trust(home, authority);
   const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" }).trim();
-  return chromium.launchPersistentContext(join(home, "profile"), {
+  const browser = await chromium.launchPersistentContext(join(home, "profile"), {
     executablePath,
     env: { ...process.env, HOME: home },
     args: [
@@ -32,6 +33,19 @@ export function openProfile(home, authority, options = {}) {
       `--use-file-for-fake-video-capture=${cameraFile(home)}`,
     ],
     ...options,
+  });
+  browser.setDefaultTimeout(patienceMs);
+  await browser.addInitScript(pressLikeAFinger);
+  return browser;
+}
+
+/**
+ * Has a press end on the element that it began on, as a touch does. The tests press with a mouse, whose click is
+ * otherwise lost if a banner moves the button between its two halves.
+ */
+function pressLikeAFinger() {
+  addEventListener("pointerdown", ({ target, pointerId }) => {
+    if (target instanceof Element) target.closest("button, a, input, summary")?.setPointerCapture(pointerId);
   });
 }
 

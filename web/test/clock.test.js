@@ -4,7 +4,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { openProfile } from "./browser.js";
-import { patienceMs, Site } from "./site.js";
+import { Site } from "./site.js";
 
 // Made on a clock that said 2100, so that to its site this machine's clock is decades behind.
 const kit = `Lifeboat kit 1  # Ahead
@@ -25,7 +25,6 @@ test("Chromium connects whatever the clocks say, and the console names them", as
   const browser = await openProfile(join(site.folder, "operator"), site.authority);
   t.after(() => browser.close());
   const page = await browser.newPage();
-  page.setDefaultTimeout(patienceMs);
   await page.goto(`${site.url}/console/`);
   await page.getByLabel("Token").waitFor();
   assert.equal(await page.locator("#clock").innerText(), "");

@@ -1,11 +1,10 @@
 // With no server, browsers copy their writes through native phones, and hold each other's.
 import assert from "node:assert/strict";
-import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { controlsCutOff, screenshot } from "./browser.js";
-import { enrolAmongHubs, NativePhone } from "./native.js";
-import { eventually, Site } from "./site.js";
+import { enrolAmongHubs, NativePhone, startHub } from "./native.js";
+import { discard, eventually, Site } from "./site.js";
 /** @import { Phone } from "./phone.js" */
 /** @import { TestContext } from "node:test" */
 
@@ -19,8 +18,8 @@ const inTouch = "No server, but in touch with other phones.";
 async function siteWithHubs(t, natives) {
   const site = await Site.found();
   t.after(() => site.destroy());
-  const first = new NativePhone(site, "hub-0", "--powered").start();
-  const others = Array.from({ length: natives - 1 }, (_, i) => new NativePhone(site, `hub-${i + 1}`).start());
+  const first = await startHub(site, "hub-0", "--powered");
+  const others = await Promise.all(Array.from({ length: natives - 1 }, (_, i) => startHub(site, `hub-${i + 1}`)));
   t.after(() => Promise.all([first, ...others].map((hub) => hub.destroy())));
   const enrol = (/** @type {string} */ name) => enrolAmongHubs(t, site, name, natives);
   const [author, holder] = await Promise.all([enrol("author"), enrol("holder")]);
@@ -46,7 +45,7 @@ const showsCopied = (phone, records = 1) =>
 async function destroy(phone) {
   assert.deepEqual(phone.errors, []);
   await phone.close();
-  rmSync(phone.home, { recursive: true });
+  discard(phone.home);
 }
 
 /** @param {Site} site */

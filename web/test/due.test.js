@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { screenshot } from "./browser.js";
 import { Phone } from "./phone.js";
-import { eventually, Site } from "./site.js";
+import { eventually, Site, zone } from "./site.js";
 
 /** @type {Site} */
 let site;
@@ -86,7 +86,7 @@ test("the list, the engine's warnings and the paper are in Arabic", async () => 
   await phone.press(/ملخص/);
   await phone.sees("ملخص الإحالة");
   const people = /Omar Haddad|P-1|codeine|laparotomy|cefazolin|left thigh|nurse|Amina|API|UTC|Etc|IV/gi;
-  assert.doesNotMatch((await phone.page.innerText(".paper")).replace(people, ""), /[a-z]{2}/i);
+  assert.doesNotMatch((await phone.page.innerText(".paper")).replaceAll(zone, "").replace(people, ""), /[a-z]{2}/i);
   await screenshot(phone.page, "paper-ar");
   await phone.press("المزيد");
   await phone.press("English");

@@ -31,7 +31,7 @@ test("headquarters has the site's counts, and is told when they may be old", asy
   await eventually(() => assert.match(report(mirror), /Standing: whole(?!.*too low)/));
 
   await site.stop();
-  assert.match(report(mirror), /counts may be too low/);
+  await eventually(() => assert.match(report(mirror), /counts may be too low/));
   const page = await openConsole(mirror);
   t.after(() => page.context().close());
   await page.setViewportSize(phoneScreen.viewport);

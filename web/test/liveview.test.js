@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { controlsCutOff, screenshot } from "./browser.js";
-import { enrolAmongHubs, NativePhone } from "./native.js";
+import { enrolAmongHubs, startHub } from "./native.js";
 import { eventually, Site } from "./site.js";
 /** @import { TestContext } from "node:test" */
 /** @import { Phone } from "./phone.js" */
@@ -19,7 +19,7 @@ const fromColleague = "From a colleague's phone";
 async function ward(t) {
   const site = await Site.found();
   t.after(() => site.destroy());
-  const [desk, store] = [new NativePhone(site, "desk", "--powered").start(), new NativePhone(site, "store").start()];
+  const [desk, store] = [await startHub(site, "desk", "--powered"), await startHub(site, "store")];
   t.after(() => Promise.all([desk.destroy(), store.destroy()]));
   const [amal, bea] = await Promise.all([enrolAmongHubs(t, site, "amal", 2), enrolAmongHubs(t, site, "bea", 2)]);
   await amal.record("Register", { Wristband: "P-1", Name: "Omar" });
@@ -51,6 +51,7 @@ async function treat(phone, wristband) {
  */
 async function isWarnedOfBoth(phone, wristband) {
   await phone.openChart(wristband);
+  await phone.sees("Allergic to cefazolin"); // the last of the three records has come
   for (const [drug, warning] of Object.entries({
     morphine: /Morphine 5 mg was given by Amina/,
     cefazolin: /allerg.*cefazolin/i,

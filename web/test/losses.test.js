@@ -47,13 +47,15 @@ test("a rebuild with records lost", async (t) => {
   const gone = ["gone-1", "gone-2", "gone-3", "gone-4", "gone-5"];
   const lostPhones = [];
   for (const name of gone) lostPhones.push(await enrol(name));
-  await enrol("survivor");
   for (let batch = 0; batch < batches; batch++) {
     const keys = Array.from({ length: patientsInBatch }, (_, n) => `P-${batch}${n}`);
     await load(site, lostPhones[0]?.stdin ?? assert.fail(), keys.flatMap(stay));
     await eventually(() => assert.equal(status().unsafe, 0));
     await restart(); // each start closes a page
   }
+  // It joins only now, so that it has whole pages or none. A phone that was there while they were written keeps whichever
+  // new records and indexes it was chosen to copy.
+  await enrol("survivor");
   await eventually(() => assert.match(checkpointOn("survivor"), new RegExp(`^events ${total}$`, "m")));
   await eventually(() => assert.throws(() => command("phone", "export", join(site.folder, "survivor")), /has gaps/));
   for (const phone of lostPhones) phone.kill("SIGKILL");
@@ -80,7 +82,9 @@ test("a rebuild with records lost", async (t) => {
 
   const { missing, checkpoint } = status();
   const lost = missing.toLocaleString("en");
-  const patients = missing / (notesEach + 1);
+  const back = site.run("export", "--partial").split("\n").filter(Boolean);
+  const patients = batches * patientsInBatch - new Set(back.map((line) => JSON.parse(line).key)).size;
+  assert.deepEqual([missing, missing], [total - back.length, patients * (notesEach + 1)]);
   assert.ok(patients >= patientsInBatch, `only ${missing} records were lost`);
 
   /** @param {string} verdict How the report's sentence about the checkpoint ends. */

@@ -6,6 +6,7 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { nativeHost } from "./native-app.js";
 import { Phone } from "./phone.js";
+import { reserveAddress } from "./port.js";
 import { binary, eventually } from "./site.js";
 import { storedText } from "./stored.js";
 /** @import { TestContext } from "node:test" */
@@ -53,6 +54,17 @@ export class NativePhone {
     await this.kill();
     rmSync(this.data, { recursive: true, force: true });
   }
+}
+
+/**
+ * Enrols and starts a hub. Browsers know it by its port, so nobody else is given that while it is switched off.
+ * @param {Site} site
+ * @param {string} name
+ * @param {...string} options For `phone run`.
+ */
+export async function startHub(site, name, ...options) {
+  const { port } = new URL(`https://${await reserveAddress()}`);
+  return new NativePhone(site, name, "--port", port, ...options).start();
 }
 
 /**

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { openProfile } from "./browser.js";
-import { eventually, patienceMs } from "./site.js";
+import { eventually } from "./site.js";
 /** @import { Page } from "playwright-core" */
 /** @import { Site } from "./site.js" */
 
@@ -20,7 +20,6 @@ export async function firstRun(site, ...args) {
   const [, address = "", code = ""] = advice() ?? [];
   const browser = await openProfile(join(site.folder, `operator-${logged}`), undefined, { ignoreHTTPSErrors: true });
   const page = await browser.newPage();
-  page.setDefaultTimeout(patienceMs);
   await page.goto(address);
   return { page, code, serving };
 }
@@ -39,7 +38,6 @@ export const press = (page, name) =>
 export async function openConsole(site) {
   const browser = await openProfile(join(site.folder, `operator-${site.log.length}`), site.authority);
   const page = await browser.newPage();
-  page.setDefaultTimeout(patienceMs);
   await page.goto(`${site.url}/console/`);
   await page.getByLabel("Kit file").setInputFiles(site.kit);
   await press(page, "Sign in with the kit");

@@ -5,12 +5,21 @@ import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { cameraFile, openProfile, phoneScreen } from "./browser.js";
 import { NativeApp, nativeHost } from "./native-app.js";
-import { patienceMs } from "./site.js";
 /** @import { Page } from "playwright-core" */
 /** @import { Site } from "./site.js" */
 
 const pin = "2580";
 const jargon = /\b(terms?|seal(s|ed)?|fingerprints?|ledger|stamp(s|ed)?)\b/i;
+
+/** Keeps the app from locking itself while a slow run is busy with other phones. A test that moves its clock still locks it. */
+const stayInUse = `setInterval(() => dispatchEvent(new Event("keydown")), 120_000)`;
+
+/** @type {typeof openProfile} */
+async function openPhoneProfile(home, authority, options) {
+  const browser = await openProfile(home, authority, { ...phoneScreen, ...options });
+  await browser.addInitScript(stayInUse);
+  return browser;
+}
 
 /** One tab of one browser profile. */
 export class Phone {
@@ -30,7 +39,6 @@ export class Phone {
 
   /** @param {Page} page */
   #watch(page) {
-    page.setDefaultTimeout(patienceMs);
     return page.on("pageerror", (error) => this.errors.push(error));
   }
 
@@ -42,10 +50,7 @@ export class Phone {
    */
   static async blank(site, name, options = {}) {
     const home = join(site.folder, name);
-    const browser = await openProfile(home, nativeHost ? undefined : site.authority, {
-      ...phoneScreen,
-      timezoneId: options.zone,
-    });
+    const browser = await openPhoneProfile(home, nativeHost ? undefined : site.authority, { timezoneId: options.zone });
     const phone = new Phone(home, await browser.newPage());
     if (nativeHost) phone.native = await new NativeApp(join(home, "engine"), options).start();
     return phone;
@@ -104,7 +109,7 @@ export class Phone {
   async restart() {
     const url = this.page.url();
     await this.close();
-    this.page = this.#watch(await (await openProfile(this.home, undefined, phoneScreen)).newPage());
+    this.page = this.#watch(await (await openPhoneProfile(this.home, undefined)).newPage());
     await this.page.goto((await this.native?.start())?.url ?? url);
     await this.enterPin();
   }
@@ -129,9 +134,13 @@ export class Phone {
     return this.page.getByRole("button", { name, exact: true }).first();
   }
 
-  /** @param {string | RegExp} name */
-  press(name) {
-    return this.button(name).click().catch(this.#explain);
+  /**
+   * Presses a button, and waits for any screen that it opens, so that the next step is not taken on the last screen.
+   * @param {string | RegExp} name
+   */
+  async press(name) {
+    await this.button(name).click().catch(this.#explain);
+    await this.page.locator("#app:visible #screen[aria-busy]").waitFor({ state: "detached" }).catch(this.#explain);
   }
 
   /** Fails with what is on the screen, and what the page has thrown. @param {Error} cause */
@@ -177,9 +186,14 @@ export class Phone {
   async scan(source) {
     const wall = await this.page.context().newPage();
     await wall.setViewportSize({ width: 960, height: 720 });
-    const style = "width: 300px; margin: 200px; rotate: 12deg; filter: blur(0.8px) contrast(0.6)";
-    await wall.setContent(`<meta name="viewport" content="width=960"><img src="${source}" style="${style}">`);
-    writeFileSync(cameraFile(this.home), await wall.screenshot({ type: "jpeg" }));
+    const frames = [];
+    // A hand is never still. Codes are random, and a rare one cannot be read from one particular frame.
+    for (const degrees of [12, 14, 17]) {
+      const style = `width: 300px; margin: 200px; rotate: ${degrees}deg; filter: blur(0.8px) contrast(0.6)`;
+      await wall.setContent(`<meta name="viewport" content="width=960"><img src="${source}" style="${style}">`);
+      frames.push(await wall.screenshot({ type: "jpeg" }));
+    }
+    writeFileSync(cameraFile(this.home), Buffer.concat(frames));
     await wall.close();
     await this.page.context().grantPermissions(["camera"]);
     await this.press("Scan the code");

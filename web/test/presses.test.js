@@ -94,6 +94,8 @@ test("hurried presses", async (t) => {
     await page.evaluate("document.querySelector('footer button').dispatchEvent(early)");
     await answered();
     assert.equal(await page.evaluate("early.defaultPrevented"), true);
+    // The next step must not count this order as its own.
+    await eventually(() => assert.ok(site.events().some(({ body }) => body.drug === "heparin")));
   });
 
   await t.test("nor does a key that is held down", async () => {

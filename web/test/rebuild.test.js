@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { openProfile } from "./browser.js";
 import { Phone } from "./phone.js";
-import { eventually, patienceMs, Site } from "./site.js";
+import { eventually, Site } from "./site.js";
 
 const markup = `<img src=x onerror="document.title='ran'"> O'Neil`;
 const unit = { "Donation number, then the boxed character": "G123498654321 H", "Product code": "E0336V00" };
@@ -25,7 +25,6 @@ async function replaceAtConsole(t, site) {
   const laptop = await openProfile(join(site.folder, "operator"), certificate);
   t.after(() => laptop.close());
   const page = await laptop.newPage();
-  page.setDefaultTimeout(patienceMs);
   await page.goto(`${site.url}/console/`);
   await page.getByRole("button", { name: "Replace a dead server" }).click();
   await page.getByLabel("Code on the server's screen").fill(code);
@@ -61,6 +60,7 @@ test("three browsers rebuild a destroyed server", async (t) => {
     await c.press("Blood");
     await c.record("Receive", { ...unit, "A+": true, "Red cells": true });
     await eventually(async () => assert.deepEqual(await a.states(), ["Saved", "Saved", "Saved", "Saved"]));
+    await eventually(async () => assert.deepEqual(await b.states(), ["Saved"]));
     for (const phone of phones) {
       await phone.press("Blood");
       await phone.sees("G123498654321-E0336V00");

@@ -82,7 +82,7 @@ test("the commands carry a record, which counts once and is in no daily count", 
   const { length } = base.events();
   assert.match(base.run("admit", "--code", code, file), /Records taken in: 0\./);
   assert.equal(base.events().length, length);
-  assert.doesNotMatch(JSON.stringify(base.events()), /Omar|P-1/);
+  assert.doesNotMatch(JSON.stringify(base.events()), /Omar|\bP-1\b/);
   assert.deepEqual(await counts(), untouched);
 });
 

@@ -1,6 +1,6 @@
 // Runs a real site for a test: the built binary, with its own folder, kit and port.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { get, request } from "node:https";
@@ -20,12 +20,22 @@ export const binary = process.env.LIFEBOAT ?? join(root, "bin", "lifeboat");
 /** How long a test waits for anything. It is long, so that a busy machine fails nothing. */
 export const patienceMs = Number(process.env.PATIENCE_MS ?? 90_000);
 
+/** The zone of every server and browser. Reports and times depend on what "today" is, so no test may cross its midnight. */
+export const zone = process.env.TEST_ZONE ?? (new Date().getUTCHours() === 23 ? "America/Lima" : "UTC");
+process.env.TZ = zone;
+
 process.setMaxListeners(0); // each folder and each process has one for the exit
+
+/**
+ * Removes a folder that will not be used again. It is no failure if a browser that is still ending writes in it meanwhile.
+ * @param {string} folder
+ */
+export const discard = (folder) => void spawnSync("rm", ["-rf", folder]);
 
 /** Makes a folder that is removed when the tests end. */
 export function scratchFolder() {
   const folder = mkdtempSync(join(tmpdir(), "lifeboat-"));
-  process.on("exit", () => rmSync(folder, { recursive: true, force: true }));
+  process.on("exit", () => discard(folder));
   return folder;
 }
 

@@ -41,7 +41,7 @@ test("a standby at another address replaces a destroyed server", async (t) => {
   await t.test("a full disk is not called a dead server", async () => {
     await site.stop();
     await site.serve("--rig", "{}");
-    await tablet.sees("Connected");
+    await tablet.sees(/^Connected$/);
     site.rig({ DiskFull: true });
     await nurse.record("Note", { Note: "with nowhere to go" });
     await tablet.sees("A server's disk is full");
@@ -121,6 +121,6 @@ test("a standby at another address replaces a destroyed server", async (t) => {
     await screenshot(page, "files");
     const text = readFileSync(await file.path(), "utf8");
     assert.match(text, /The USB copy is not being kept/);
-    assert.doesNotMatch(text, /Casualty|P-0|phone-0|Amina/);
+    assert.doesNotMatch(text, /Casualty|\bP-0\b|phone-0|Amina/);
   });
 });

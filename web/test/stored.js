@@ -10,7 +10,11 @@ import { createCipheriv, createDecipheriv } from "node:crypto";
  */
 
 const readAll = `(async () => {
-  const answer = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+  const answer = (request) => new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+    request.onupgradeneeded = () => request.transaction.abort(); // the app has just deleted it, and it must not be made again
+  });
   const all = [];
   for (const each of await indexedDB.databases()) {
     const database = await answer(indexedDB.open(each.name));

@@ -79,6 +79,7 @@ test("a held act is listed, and can be dismissed", async (t) => {
   const confirmed = page.waitForEvent("dialog").then((dialog) => dialog.accept()); // or the browser may close before it answers
   const [request] = await Promise.all([page.waitForRequest("**/dismissals"), press(page, "Dismiss"), confirmed]);
   assert.deepEqual(request.postDataJSON(), { ids: [acts[0]?.id] });
+  await page.unrouteAll({ behavior: "wait" }); // or the next status would be asked of a server that has gone
 });
 
 test("the report marks a ward that is a guess, and names those who may be in care", async (t) => {
