@@ -393,3 +393,31 @@ func TestASnapshotIsLentThoughWritesAfterItWereStampedOutOfOrder(t *testing.T) {
 		t.Error("the snapshot was used though an entry has moved in among its own")
 	}
 }
+
+func TestAStayOfManyMonthsHasASectionToItself(t *testing.T) {
+	const essentials = 10_000
+	term := event.NewTerm(1, 0).WithPageSize(512)
+	var h history
+	add := func(who event.Entity, count uint32) {
+		seq := uint32(len(h) + 1)
+		e := event.Entry{Position: event.Position{Term: term, Seq: seq}, Counts: []uint32{count}, Essential: true}
+		e.Event = event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: seq}, Kind: "allergy", Entities: []event.Entity{who}, Body: []byte(`{}`)}
+		h = append(h, e)
+	}
+	add(patient(1), 1)
+	for i := range uint32(essentials) {
+		add(patient(2), i+1)
+	}
+	add(patient(3), 1)
+	var sections [][]event.Entity
+	lent := 0
+	for _, part := range h.press(t).Parts(h.plan(), directory.Holding{}, 1, 1<<30) {
+		if snapshot := (directory.Guide{}).With([]directory.Part{part}).Snapshot(); part.Name.Kind.IsSection() {
+			sections = append(sections, snapshot.Entities())
+			lent += len(snapshot.Charts[patient(2)])
+		}
+	}
+	if want := [][]event.Entity{{patient(3)}, {patient(2)}, {patient(1)}}; lent != essentials || !reflect.DeepEqual(sections, want) {
+		t.Errorf("the snapshot has %d of the long stay's records, and the sections %v", lent, sections)
+	}
+}

@@ -20,7 +20,7 @@
 // somebody opens it. It leaves out:
 //
 //   - a chart that has had no record for 14 days, or that has several spellings, a missing essential record, a write that had
-//     been stamped out of order when the snapshot was made, or over 4,096 such records;
+//     been stamped out of order when the snapshot was made, or over 16,384 such records;
 //   - the charts that have been quiet longest, once those with no record in the newest 16 pages would add both an eighth to
 //     the snapshot and 4,096 records;
 //   - whatever does not fit in 64 sections, which hold about 13,000 patients in care.

@@ -40,11 +40,12 @@ func (k Kind) Section() Sections {
 // IsSection reports whether a part of this kind is a section of a snapshot.
 func (k Kind) IsSection() bool { return k.Section() != 0 }
 
-// addToSections puts a chart in the last section, or in a new one if that has half a page's worth of entries.
+// addToSections puts a chart in the last section, or in a new one if either has half a page's worth of entries. So a long
+// chart has a section to itself, and a phone that has no room for that section is not denied other charts with it.
 func addToSections(sections []*Snapshot, entity event.Entity, entries []event.Entry) []*Snapshot {
 	last := sections[len(sections)-1]
-	full := last.entries >= last.Covers[len(last.Covers)-1].Page().Len()/2 || last.bodies >= maxBodies/2
-	if full && len(sections) < maxSections {
+	full := max(last.entries, len(entries)) >= last.Covers[len(last.Covers)-1].Page().Len()/2 || last.bodies >= maxBodies/2
+	if full && len(last.Charts) > 0 && len(sections) < maxSections {
 		last = &Snapshot{Covers: last.Covers, Ends: last.Ends, Edition: last.Edition}
 		sections = append(sections, last)
 	}

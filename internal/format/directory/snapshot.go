@@ -15,7 +15,7 @@ import (
 const (
 	maxEntries    = codec.MaxEntries
 	maxBodies     = 8 << 20
-	maxChartShare = 16 // one chart takes no more than this fraction of either
+	maxChartShare = 4 // one chart takes no more than this fraction of either
 )
 
 // A Snapshot is, for some charts, every essential entry among the positions that it covers, and any others that care
