@@ -64,3 +64,13 @@ func (p *past) awaitServer(ctx context.Context) error {
 		wake.After(ctx, 100*time.Millisecond)
 	}
 }
+
+// awaitDirectory waits until the phones have been sent the directory of the history that was grown. A real server makes that
+// as the mission goes on. This one must first read every chart, which takes longer than the rest of the history takes to play.
+func (p *past) awaitDirectory(ctx context.Context) error {
+	err := p.syncAll(ctx)
+	for publishing := true; publishing && err == nil; wake.After(ctx, 100*time.Millisecond) {
+		err = p.server.Do(ctx, func(s *server.Server) { publishing = s.Publishing() })
+	}
+	return err
+}

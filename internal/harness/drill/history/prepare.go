@@ -76,6 +76,10 @@ func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 		served <- err
 	}()
 	err := p.enrol(ctx)
+	if err == nil && p.grown > 0 {
+		p.Say("history: the phones' first sync, and the directory")
+		err = p.awaitDirectory(ctx)
+	}
 	if err == nil {
 		err = p.play(ctx)
 	}
