@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -122,8 +123,12 @@ func TestEveryLineIsWrittenAndAccountedFor(t *testing.T) {
 	if stamped := *history[2].Stamped; stamped < 60 {
 		t.Errorf("a write in the outage was stamped at %v, with no server", stamped)
 	}
-	if rebuild := report.Rebuilds[0]; rebuild.RebuildS == nil || rebuild.Events != 3 || rebuild.FetchedBytes == 0 || rebuild.FetchedBytes >= rebuild.AirBytes {
-		t.Errorf("the rebuild is %+v, want the 3 writes from before it", rebuild)
+	rebuild, before := report.Rebuilds[0], []int{3}
+	if rebuild.StartedS >= times[3] { // a busy machine starts the server late, and the fourth write may then come first
+		before = append(before, 4)
+	}
+	if rebuild.RebuildS == nil || !slices.Contains(before, rebuild.Events) || rebuild.FetchedBytes == 0 || rebuild.FetchedBytes >= rebuild.AirBytes {
+		t.Errorf("the rebuild is %+v, want the %v writes from before it", rebuild, before)
 	}
 }
 

@@ -43,20 +43,28 @@ func TestPhotosComeBackWithTheRest(t *testing.T) {
 func TestADrillLeavesTheKeptSiteAsItWas(t *testing.T) {
 	t.Parallel()
 	sites := t.TempDir()
-	run := func() (written int, files map[string]string) {
+	type write struct {
+		Line, Phone int
+		T           float64
+	}
+	run := func() (written []write, files map[string]string) {
 		harm := `{"at_s": 1, "do": "phone_corrupted", "phones": "1", "mode": "bit_flips", "amount": 0.001}`
-		report := pass(t, drill.Options{Scenario: small(t, "", destroyed, harm, replaced), Site: sites})
+		// Without run_s, writes would go on for as long as the rebuild happened to take.
+		out := t.TempDir()
+		pass(t, drill.Options{Scenario: small(t, `"run_s": 60,`, destroyed, harm, replaced), Site: sites, Out: out})
+		afterHarm := func(w write) bool { return w.Phone == 1 && w.T >= 1 } // the phone misses those that fall due while it restarts
+		written = slices.DeleteFunc(readLines[write](t, filepath.Join(out, "history.jsonl")), afterHarm)
 		paths, _ := filepath.Glob(filepath.Join(sites, "*", "phones", "*", "*", "*"))
 		files = map[string]string{}
 		for _, path := range paths {
 			data, _ := os.ReadFile(path)
 			files[path] = string(data)
 		}
-		return report.Written, files
+		return written, files
 	}
 	written, before := run()
 	again, after := run()
-	if len(before) == 0 || !maps.Equal(before, after) || again != written {
-		t.Errorf("%d files, of which some changed: %t; %d writes, and then %d", len(before), !maps.Equal(before, after), written, again)
+	if len(before) == 0 || !maps.Equal(before, after) || len(written) == 0 || !slices.Equal(again, written) {
+		t.Errorf("%d files, of which some changed: %t; %d writes, and then %d", len(before), !maps.Equal(before, after), len(written), len(again))
 	}
 }

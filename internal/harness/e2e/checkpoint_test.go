@@ -28,7 +28,7 @@ func TestARebuiltServerAndItsArchiveMatchTheDeadOnesCheckpoint(t *testing.T) {
 	}
 	refused(t, "no checkpoint yet", "checkpoint", "--data", first.dir)
 	write("safe", 5, phones[:2]...)
-	site.copyFolder("first", "backup")
+	site.backUp("first", "backup")
 	write("safe", 5, phones...)
 	signed := run(t, "checkpoint", "--data", first.dir)
 	file := save("checkpoint.txt", signed)

@@ -9,7 +9,8 @@ import (
 )
 
 // Systems hand out ports from 32768 up, so one of those can be taken while a test's server is stopped.
-const lowestPort, lastingPorts = 20_000, 12_000
+// So can one of another package's, whose tests run at the same time: the fleet's begin at 18000, and check's at 20000.
+const lowestPort, lastingPorts = 10_000, 8_000
 
 var (
 	firstPort  = rand.IntN(lastingPorts) // so that two runs side by side seldom meet

@@ -58,7 +58,7 @@ func TestServerRolledBackToABackupRefillsUnaided(t *testing.T) {
 	site, first := newSite(t)
 	phones := site.enrol(first, "amal", "bea", "chen")
 	write("safe", 5, phones...)
-	site.copyFolder("first", "backup")
+	site.backUp("first", "backup")
 	phones = append(phones, site.enrol(first, "dara")...)
 	write("safe", 10, phones...)
 	before := first.export()

@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 )
 
 // A site is a kit, and the folders of the servers and phones made with it.
@@ -28,6 +31,38 @@ func newSite(t *testing.T) (*site, *server) {
 func (s *site) path(name string) string { return filepath.Join(s.root, name) }
 
 func (s *site) copyFolder(from, to string) { check(s.t, os.CopyFS(s.path(to), os.DirFS(s.path(from)))) }
+
+// backUp copies the folder of a running server as it was at one moment. The server adds and removes files as it likes,
+// so the folder is read until two readings agree.
+func (s *site) backUp(from, to string) {
+	s.t.Helper()
+	var last fstest.MapFS
+	eventually(s.t, from+" has been read at one moment", func() bool {
+		before := last
+		last = readFolder(os.DirFS(s.path(from)))
+		return last != nil && reflect.DeepEqual(last, before)
+	})
+	check(s.t, os.CopyFS(s.path(to), last))
+}
+
+// readFolder gives nil if a file goes before it has been read.
+func readFolder(dir fs.FS) fstest.MapFS {
+	files := fstest.MapFS{}
+	err := fs.WalkDir(dir, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		files[name] = &fstest.MapFile{Mode: entry.Type()}
+		if !entry.IsDir() {
+			files[name].Data, err = fs.ReadFile(dir, name)
+		}
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	return files
+}
 
 const anyPort = "127.0.0.1:0"
 

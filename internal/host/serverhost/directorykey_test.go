@@ -39,7 +39,7 @@ func TestARunningServerLocksTheDirectoryWithItsKitsKey(t *testing.T) {
 	var locked []directory.Part
 	eventually(t, "the phone has a part that is locked", func() bool {
 		p.SyncNow()
-		kept := directory.Open(disk)
+		kept := directory.Open(disk.Clone()) // Read deletes what it cannot find, such as a part that the phone is replacing
 		locked = slices.DeleteFunc(kept.Read(kept.Holding()), func(part directory.Part) bool {
 			return bytes.Equal(directory.Key{}.Unlock(part)[0].Data, part.Data)
 		})

@@ -151,7 +151,7 @@ func TestReadsSayWhatARebuildLacks(t *testing.T) {
 	for _, p := range s.phones[1:] {
 		p.SetAwake(true)
 	}
-	s.await(v1+"status", fields{"state": "gaps", "unheard.#": "1"}) // a phone that comes after the roll call starts the rebuild again
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 	s.expect(request{path: v1 + "charts/patient/P-2"}, 200, fields{
 		"standing.state": "caught-up", "partial": "false", "fingerprint": gjson.Get(before.Body.String(), "fingerprint").Str,
 	})

@@ -43,7 +43,7 @@ func (s *site) loseFirstPage(page uint32) (export string) {
 		})
 	}
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps", "events": "4", "missing": "4"})
+	s.awaitHeard(fields{"state": "gaps", "events": "4", "missing": "4"})
 	return export
 }
 
@@ -72,7 +72,7 @@ func TestRecordsThatAreImportedAsNewAreStillReplaced(t *testing.T) {
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)
 	s.stop()
 	s.replace()
-	s.await(v1+"status", fields{"events": "8"})
+	s.awaitHeard(fields{"state": "gaps", "events": "8"})
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)
 }
 

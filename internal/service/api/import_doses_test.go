@@ -50,7 +50,7 @@ func TestAnOrderIsDueAgainOnceItsLostPageIsImportedAsNew(t *testing.T) {
 	s.syncAll()
 	s.stop()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps", "events": "8"})
+	s.awaitHeard(fields{"state": "gaps", "events": "8"})
 	s.expectDue("on a replacement", true, "P-2", "P-3")
 	check(s.api.do(t.Context(), func(core *server.Server) { check(core.WriteOffGap(core.EveryPosition(), true)) }))
 	s.expectDue("after a write-off", true, "P-2", "P-3")

@@ -20,7 +20,7 @@ func TestAnExportFillsAHoleInItsOwnSite(t *testing.T) {
 	s.stop()
 	s.phones[0].Close()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps"})
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
 	// An export of 0.3.0 does not say what was seen, so that cannot be as it was stamped.
 	export = bytes.ReplaceAll(export, []byte(`"seen"`), []byte(`"unsaid"`))

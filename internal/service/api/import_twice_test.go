@@ -47,7 +47,7 @@ func afterASecondLoss(t *testing.T, both bool) *site {
 		})
 	}
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps", "events": left})
+	s.awaitHeard(fields{"state": "gaps", "events": left})
 	check(s.importOwn(export, true))
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "16"})
 	return s

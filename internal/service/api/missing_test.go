@@ -17,7 +17,7 @@ func TestTheListOfWhatIsMissingHasEachPatientOnce(t *testing.T) {
 	s.stop()
 	s.phones[0].Close()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps"})
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 	s.expect(request{path: v1 + "missing"}, 200, fields{
 		"charts.#.key": `["P-1","P-2"]`, "charts.#.missing": "[2,2]", "charts.0.latest.kind": "drug_dose",
 		"charts.#.in_care": "[true,true]",
@@ -38,7 +38,7 @@ func TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft(t *testing.T) {
 	s.stop()
 	s.phones[0].Close()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps"})
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 	s.expect(request{path: v1 + "missing"}, 200, fields{
 		// A missing registration or move may be a return. A missing correction may have struck the discharge.
 		"charts.#.key":          `["P-4","P-5","P-1","P-2","P-7","P-3"]`,

@@ -21,7 +21,7 @@ func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
 	s.stop()
 	s.phones[0].SetAwake(false)
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps"})
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
 	allergyComes := sync.OnceFunc(func() {
 		s.phones[0].SetAwake(true)

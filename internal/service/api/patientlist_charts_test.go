@@ -38,7 +38,7 @@ func TestAListWritesNothingForAChartThatTheServerCannotVouchFor(t *testing.T) {
 	s.stop()
 	s.phones[0].Close()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps"})
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 	s.expect(request{path: lists, body: "ID,Name\nP-1,Al\n"}, http.StatusOK, fields{"patients.0.problem": "records are missing"})
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, http.StatusOK, fields{"records": "1"})
 }
@@ -56,7 +56,7 @@ func TestAListThatAServersDeathCutIsFinishedByRunningItAgain(t *testing.T) {
 	s.write(0, line("X", "note", `{}`))
 	s.stop()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps"})
+	s.awaitHeard(fields{"state": "gaps"})
 	s.api.waits.safe = 0
 	s.expect(request{path: lists + "?dry_run", body: list}, http.StatusOK, fields{"patients.0.state": "new"})
 	s.expect(request{path: lists, body: list}, http.StatusAccepted, fields{"patients.0.state": "imported", `patients.#(state=="refused")#|#`: "0"})

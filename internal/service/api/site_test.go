@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -195,6 +196,14 @@ func (s *site) expect(in request, status int, want fields) *httptest.ResponseRec
 func (s *site) await(path string, want fields) {
 	s.t.Helper()
 	s.eventually(func() string { return mismatch(s.do(request{path: path}), http.StatusOK, want) })
+}
+
+// awaitHeard waits for a status in which only the named phones are unheard. A server stops rebuilding once it has heard
+// most of its phones, and a later one starts that again, so its state alone does not show that the site has come to rest.
+func (s *site) awaitHeard(want fields, except ...string) {
+	s.t.Helper()
+	want["unheard"] = string(must(json.Marshal(append([]string{}, except...))))
+	s.await("/api/v1/status", want)
 }
 
 func (s *site) eventually(problem func() string) {

@@ -24,7 +24,7 @@ func TestNoReadCallsADoseDueWhileAPhoneThatMayHaveGivenItIsUnheard(t *testing.T)
 	must(s.phones[3].Write(must(event.ParseWrite([]byte(line("P-1", "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`))))))
 	s.phones[3].Close()
 	s.serve()
-	s.await(v1+"status", fields{"state": "caught-up"})
+	s.awaitHeard(fields{"state": "caught-up"}, "phone-3")
 	s.expect(request{path: chart}, 200, fields{
 		"patient.orders.#.due_state": `["unknown","unknown"]`, "patient.due_unknown.#.why": `["unheard","unheard"]`,
 	})

@@ -17,14 +17,15 @@ import (
 
 const machines = 4
 
-// freePorts finds two neighbouring ports, below those that the system hands out by itself.
+// freePorts finds two neighbouring ports, below those that the system hands out by itself, and apart from those of
+// other packages' tests, which run at the same time.
 func freePorts(t *testing.T) int {
 	t.Helper()
 	free := func(port int) bool {
 		l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
 		return err == nil && l.Close() == nil
 	}
-	port := 20_000 + 2*(os.Getpid()%5000)
+	port := 18_000 + 2*(os.Getpid()%900)
 	for !free(port) || !free(port+1) {
 		port += 2
 	}
