@@ -1,6 +1,10 @@
 package roster
 
-import "lifeboat/internal/model/event"
+import (
+	"sort"
+
+	"lifeboat/internal/model/event"
+)
 
 // A Link names the records that a server held when it wrote another, less those that earlier links name.
 // A roster that has lost part of its past is thereby known to have lost it.
@@ -32,7 +36,7 @@ type lineage struct {
 
 func (l *lineage) apply(at event.Position, c Change) {
 	if c.Follows != nil {
-		l.cited = l.cited.Union(c.Follows.Records.FromStart())
+		l.cite(c.Follows.Records.FromStart())
 	} else if c.Open != nil {
 		l.unlinked = append(l.unlinked, event.Span{Term: at.Term, From: 1, To: event.MaxSeq})
 	}
@@ -44,6 +48,15 @@ func (l *lineage) apply(at event.Position, c Change) {
 		l.founded = true
 		l.excused = l.excused.Union(c.Founding.Lost)
 	}
+}
+
+// cite adds to the records that links name. A link seldom names an old term, so the earlier ones are not copied.
+func (l *lineage) cite(more Vector) {
+	if len(more) == 0 {
+		return
+	}
+	earlier := sort.Search(len(l.cited), func(i int) bool { return l.cited[i].Term >= more[0].Term })
+	l.cited = append(l.cited[:earlier], l.cited[earlier:].Union(more)...)
 }
 
 // Founded reports whether the roster reaches the site's Founding, given the positions that are known to be stamped.

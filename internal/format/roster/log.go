@@ -57,6 +57,8 @@ type Roster struct {
 	site    trust.Key
 	logs    map[event.Term]*log
 	terms   []event.Term // ascending
+	length  int          // records, in all the logs
+	checked *trust.Cert  // the last that was found to be the site's
 	torn    bool
 	trusted trust.Lineage // see TrustKit
 	state
@@ -93,22 +95,14 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 	}
 	var stored int
 	_ = pack.Load(st, countKey, &stored) // stores from before 0.5.0 have none, and a damaged one is in the store's report
-	if held := r.count(); held < stored && len(faults) == 0 {
-		faults = append(faults, fmt.Errorf("the roster has lost %d of its %d records", stored-held, stored))
+	if r.length < stored && len(faults) == 0 {
+		faults = append(faults, fmt.Errorf("the roster has lost %d of its %d records", stored-r.length, stored))
 	}
 	// One bad block can take the last piece and the count beside it, so any damage may have been the roster's.
 	r.torn = len(faults) > 0 || len(st.Damage()) > 0
 	_ = pack.Load(st, trustedKey, &r.trusted) // if it is lost, its holder decides again
 	r.refold()
 	return r, errors.Join(faults...)
-}
-
-// count is how many records are held.
-func (r *Roster) count() (n int) {
-	for _, l := range r.logs {
-		n += len(l.records)
-	}
-	return n
 }
 
 // Torn reports whether Load may have found less than had been stored.
@@ -148,7 +142,7 @@ func (r *Roster) add(p Piece, verify bool) error {
 	key := binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(p.Term))
 	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, p.Skip), end)
 	r.store.Put(string(key), pack.Record(p))
-	r.store.Put(countKey, pack.Record(r.count()))
+	r.store.Put(countKey, pack.Record(r.length))
 	r.foldNewest(p.Term, added)
 	return nil
 }
@@ -166,7 +160,7 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 	fresh := p.Records[known:]
 	if len(l.records) == 0 {
 		opening := decode(fresh[0]).Open
-		if opening == nil || p.Term.Number() == 0 || verify && (!opening.Cert.From(r.site) || r.usesUpTerms(p.Term, opening.Cert)) {
+		if opening == nil || p.Term.Number() == 0 || verify && (!r.isSites(opening.Cert) || r.usesUpTerms(p.Term, opening.Cert)) {
 			return 0, ErrForged
 		}
 		l.server = opening.Cert.Key
@@ -177,6 +171,7 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 		return 0, ErrForged
 	}
 	l.records = append(l.records, fresh...)
+	r.length += len(fresh)
 	l.head = head
 	l.signature = p.Signature
 	r.logs[p.Term] = l
@@ -184,6 +179,18 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 		r.terms = slices.Insert(r.terms, i, p.Term)
 	}
 	return len(fresh), nil
+}
+
+// isSites reports whether a kit of the site made a certificate. A server opens all its terms with the same one, which is checked once.
+func (r *Roster) isSites(cert trust.Cert) bool {
+	if r.checked != nil && *r.checked == cert {
+		return true
+	}
+	if !cert.From(r.site) {
+		return false
+	}
+	r.checked = &cert
+	return true
 }
 
 func (r *Roster) logOf(term event.Term) *log {

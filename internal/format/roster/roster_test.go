@@ -80,6 +80,24 @@ func TestAnotherSitesRosterIsRefused(t *testing.T) {
 	}
 }
 
+func TestAForgedCertificateIsRefusedEachTimeAndAfterTheTrueOne(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	root, _ := trust.NewSecret(random)
+	id, _ := trust.NewServer(root, "site", 0, random)
+	forged := id.Cert
+	forged.Signature[0] ^= 1
+	signer, taker := roster.Load(memstore.New(), root.Key()), roster.Load(memstore.New(), root.Key())
+	for i, cert := range []trust.Cert{forged, forged, id.Cert, id.Cert, forged} {
+		before := signer.Vector()
+		if err := signer.Append(event.NewTerm(uint32(i+1), 8), id.Secret, roster.Change{Open: &roster.Opening{Cert: cert}}); err != nil {
+			t.Fatal(err)
+		}
+		if err := taker.Merge(signer.Beyond(before)); (err == nil) != (cert == id.Cert) {
+			t.Errorf("term %d gave %v", i+1, err)
+		}
+	}
+}
+
 // A piece may repeat records that are already held. Its signature says nothing about those copies.
 func TestForgeryAmongRepeatedRecordsIsNotStored(t *testing.T) {
 	s, st := newSite(t, 1), memstore.New()

@@ -7,7 +7,7 @@ import (
 )
 
 // Length is how many records are held. It only grows.
-func (r *Roster) Length() int { return r.count() }
+func (r *Roster) Length() int { return r.length }
 
 // LacksStored reports whether a key of another store names records that this roster does not have.
 func (r *Roster) LacksStored(key string) bool {
