@@ -2,12 +2,25 @@ package e2e
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
+
+// awaitAnyTwoOf waits until any two of so many phones are promised to have every write so far, and something else holds too.
+// The promise reaches only as far as the phones' last syncs, so each of those must be later than the call.
+func (s *server) awaitAnyTwoOf(phones int, what string, holds func() bool) {
+	s.t.Helper()
+	called := time.Now()
+	eventually(s.t, "two phones are enough, and "+what, func() bool {
+		promise := s.statusField("if_server_died")
+		anyTwo := promise.Get("phones_needed").Int() == 2 && promise.Get("phones_counted").Int() == int64(phones)
+		allSynced := promise.Get("synced_by").Time().After(called) && len(promise.Get("never_freshest").Array()) == 0
+		return anyTwo && allSynced && !promise.Get("promised_until").Exists() && holds()
+	})
+}
 
 func TestAnyTwoOfSixPhonesAreTheWayBackFromALostKit(t *testing.T) {
 	t.Parallel()
@@ -30,18 +43,8 @@ func TestAnyTwoOfSixPhonesAreTheWayBackFromALostKit(t *testing.T) {
 		history, _, _ := try("phone", "export", "--partial", site.path(name))
 		return strings.Count(history, "\n")
 	}
-	eventually(t, "two phones are enough, and none can read most of the history", func() bool {
-		var st struct {
-			IfServerDied struct {
-				Needed  int    `json:"phones_needed"`
-				Counted int    `json:"phones_counted"`
-				Until   string `json:"promised_until"`
-			} `json:"if_server_died"`
-		}
-		check(t, json.Unmarshal([]byte(run(t, "status", "--data", lost.dir, "--json")), &st))
-		promise := st.IfServerDied
-		return promise.Needed == 2 && promise.Counted == len(names) && promise.Until == "" &&
-			!slices.ContainsFunc(names, func(name string) bool { return alone(name) > writes/2 })
+	lost.awaitAnyTwoOf(len(names), "none can read most of the history", func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return alone(name) > writes/2 })
 	})
 	lost.destroy()
 	for _, p := range phones {

@@ -90,8 +90,12 @@ func TestTheWritesInARevokedPhonesFileAreHeldForReview(t *testing.T) {
 	phones := site.enrol(server, "amal", "bea", "chen", "stolen")
 	write("safe", 1, phones...)
 	server.stop()
+	stopAll(phones[:3]) // or they would carry its writes
 	write("local", 2, phones[3])
 	phones[3].stop()
+	for _, p := range phones[:3] {
+		site.runPhone(p.name)
+	}
 	server = site.serve("first", server.address())
 	run(t, "revoke", "phone", "--data", server.dir, "stolen")
 	if got := server.receive(site.handOver("stolen")); got.Writes.ForReview != 2 || got.Writes.New != 0 {
@@ -119,8 +123,7 @@ func siteInShares(t *testing.T, writes int) (*site, *server, []*phone) {
 		phones[i%len(phones)].input(fmt.Sprintf(`{"type":"patient","key":"P-%d","kind":"note","body":{"text":"%s"}}`, i%7, noise(12)))
 	}
 	awaitAll("safe", phones...)
-	eventually(t, "the old pages are in shares alone", func() bool {
-		// The status goes first, since a phone also lacks the pages that it has yet to be sent.
+	s.awaitAnyTwoOf(len(phones), "the old pages are in shares alone", func() bool {
 		coded := strings.Contains(run(t, "status", "--data", s.dir), "Any 2 of these 6 phones")
 		history, _, _ := try("phone", "export", "--partial", site.path("amal"))
 		return coded && strings.Count(history, "\n") < writes

@@ -77,8 +77,12 @@ func TestAbsentPhoneIsNamedUntilItIsWrittenOffOrReturns(t *testing.T) {
 	phones := site.enrol(old, "amal", "bea", "chen", "dara")
 	write("safe", 5, phones...)
 	old.destroy()
+	stopAll(phones[:3]) // or they would carry her writes
 	write("local", 3, phones[3])
 	phones[3].kill()
+	for _, p := range phones[:3] {
+		site.runPhone(p.name)
+	}
 
 	replacement := site.blank("replacement", old.address())
 	if unheard := replacement.await("caught-up", 20).Unheard; !slices.Equal(unheard, []string{"dara"}) {

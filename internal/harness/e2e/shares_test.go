@@ -30,7 +30,7 @@ func TestStatusSaysHowManyPhonesARebuildNeedsAndAwaits(t *testing.T) {
 		history, _, _ := try("phone", "export", "--partial", site.path(name))
 		return strings.Count(history, "\n")
 	}
-	eventually(t, "the promise is stated, and only the phone in the safe can read everything", func() bool {
+	s.awaitAnyTwoOf(len(phones), "only the phone in the safe can read everything", func() bool {
 		stated := strings.Contains(run(t, "status", "--data", s.dir), "Any 2 of these 7 phones can rebuild everything")
 		return stated && readable("safe") == writes && readable("amal") < writes
 	})
