@@ -119,10 +119,10 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 		if r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN) {
 			page.WithoutPIN = append(page.WithoutPIN, r.ID)
 		}
-		if r.ID.Phone == self {
-			page.States[r.ID] = event.Safe // nothing else leaves the outbox
-		} else if r.Position.Seq == 0 && !r.Missing {
+		if r.Position.Seq == 0 && !r.Missing && a.files().IsPost(r.ID, self) {
 			page.States[r.ID] = posted
+		} else if r.ID.Phone == self {
+			page.States[r.ID] = event.Safe // nothing else leaves the outbox
 		}
 	}
 	outbox := a.outbox()

@@ -78,7 +78,7 @@ func (a *App) subscribe() {
 	a.view(func(v *live.View) { v.Subscribe(sub) })
 }
 
-// filePosts puts colleagues' writes on their charts.
+// filePosts puts colleagues' writes on their charts, and any of this phone's own that it no longer has.
 func (a *App) filePosts() {
 	var writes []event.Event
 	a.view(func(v *live.View) { writes = v.TakeArrived() })
@@ -96,9 +96,19 @@ func (a *App) filePosts() {
 		return keeps(&numbered, entity, author, self)
 	}
 	for _, e := range writes {
-		if e.ID.Phone != self.Phone && a.files().FilePost(e, now(), ours) {
-			a.saving.unsaved = true
-			a.version++
+		own := e.ID.Phone == self.Phone
+		if own && a.inOutbox(e.ID) || !a.files().FilePost(e, now(), ours) {
+			continue
 		}
+		if own {
+			a.files().NoteOwnPost(e.ID)
+		}
+		a.saving.unsaved = true
+		a.version++
 	}
+}
+
+func (a *App) inOutbox(id event.ID) (found bool) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { _, found = p.OwnWrite(id) })
+	return found
 }

@@ -385,3 +385,23 @@ func TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredPhoneIsShownTheDoseThatItsBackupLacks(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.loseServer()
+		w.amal.Close()
+		records, cache := w.amal.records.Clone(), w.amal.cache.Clone()
+		w.reopen(&w.amal)
+		dose := w.amal.write("P-1", "drug_dose", morphineDose)
+		w.work(20 * time.Second)
+		w.amal.records, w.amal.cache = records, cache
+		for _, when := range []string{"once restored", "after another restart"} {
+			w.reopen(&w.amal)
+			w.work(time.Minute)
+			chart := w.amal.chartOf("P-1")
+			if chart.Orders[0].LastDose == 0 || chart.States[dose] != posted || w.amal.warningsOf(morphineDose) == "" {
+				t.Fatalf("%s, the dose is %q, and a second one draws %q", when, chart.States[dose], w.amal.warningsOf(morphineDose))
+			}
+		}
+	})
+}

@@ -70,7 +70,7 @@ func (a *App) dropSettled(self event.PhoneID) {
 			author, _ := p.Roster().Member(id.Phone)
 			revoked = author.Revoked && !author.Retired && !author.Written.Has(id) || p.Roster().Rejected(id)
 		})
-		return id.Phone != self && (revoked || a.stampedQuery.stamped.Has(id))
+		return a.files().IsPost(id, self) && (revoked || a.stampedQuery.stamped.Has(id))
 	}
 	for _, chart := range a.stampedQuery.charts {
 		if !a.files().Behind(chart) {

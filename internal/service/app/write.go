@@ -63,7 +63,7 @@ func (a *App) basis(w event.Write) event.Basis {
 	site.Read = func(entity event.Entity) ([]event.Entry, error) {
 		entries, err := read(entity)
 		return slices.DeleteFunc(entries, func(e event.Entry) bool {
-			return untold.Has(e.Position) || e.ID.Phone != self && slices.Contains(a.open.untoldPosts, e.ID)
+			return untold.Has(e.Position) || a.files().IsPost(e.ID, self) && slices.Contains(a.open.untoldPosts, e.ID)
 		}), err
 	}
 	basis, _ := site.Basis(w) // reading the chart cache cannot fail

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
@@ -54,6 +55,8 @@ type progress struct {
 	Sought map[event.Entity]event.Spans
 	// Posted is the charts that have been given colleagues' records with no stamp, and may still have some.
 	Posted map[event.Entity]bool
+	// OwnPosts names the phone's own writes that came as posts. A clone made them, or they were lost to a restore or to damage.
+	OwnPosts stretch.Ranges
 	// Assurance is how current all this is. Releases up to 0.6.0 stored none, and went by the time of the list.
 	Assurance *Assurance
 }

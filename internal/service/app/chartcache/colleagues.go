@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
@@ -60,10 +61,20 @@ func (c *Cache) idsOn(entity event.Entity) map[event.ID]bool {
 // Posted lists the charts that may have colleagues' records with no stamp.
 func (c *Cache) Posted() []event.Entity { return slices.Collect(maps.Keys(c.read.Posted)) }
 
-// Unstamped names a chart's records that have no stamp here, but for those of one phone.
+// NoteOwnPost records that one of the phone's own writes was filed as a post.
+func (c *Cache) NoteOwnPost(id event.ID) {
+	c.read.OwnPosts = c.read.OwnPosts.Union(stretch.RangesOf(stretch.Only(id)))
+}
+
+// IsPost reports whether an unstamped record came from another phone, and not from the outbox of this one.
+func (c *Cache) IsPost(id event.ID, self event.PhoneID) bool {
+	return id.Phone != self || c.read.OwnPosts.Has(id)
+}
+
+// Unstamped names a chart's posts that have no stamp here.
 func (c *Cache) Unstamped(entity event.Entity, self event.PhoneID) (ids []event.ID) {
 	for _, e := range c.stamps(entity) {
-		if e.Position.Seq == 0 && e.ID.Phone != self {
+		if e.Position.Seq == 0 && c.IsPost(e.ID, self) {
 			ids = append(ids, e.ID)
 		}
 	}
