@@ -31,7 +31,7 @@ type crew struct {
 	number int
 	clock  *drilltime.Clock
 	pages  *handset.Pages
-	diary  *tally.Diary
+	diary  *tally.CopyTimer
 	phones map[int]*handset.Handset
 	record Record
 	doors  map[int]*door // by phone, from the lead-in on
@@ -51,7 +51,8 @@ func (c *crew) run(ctx context.Context, r *Result) error {
 			return err
 		}
 	}
-	c.diary = tally.NewDiary(c.record.Claims, c.site.T(c.site.Last().FromS))
+	diary := tally.NewDiary(c.record.Claims, c.site.T(c.site.Last().FromS))
+	c.diary = tally.NewCopyTimer(diary, c.site.T(c.site.Lives[0].FromS), c.site.Real)
 	ctx, stop := context.WithDeadline(ctx, c.at(c.Plan.EndS()))
 	defer stop()
 	go c.keepTime(ctx)
@@ -61,6 +62,7 @@ func (c *crew) run(ctx context.Context, r *Result) error {
 		err = c.playLive(ctx, lines)
 	}
 	record := c.summary()
+	record.Outage = c.diary.Outage()
 	if c.site.Folded() {
 		record.Claims = tally.Fold(record.Claims, c.number)
 	}

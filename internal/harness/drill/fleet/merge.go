@@ -58,6 +58,7 @@ func gather(p *plan.Plan, results []*Result) (evidence, error) {
 
 func (r *Report) countMachines(e evidence) {
 	var lags []float64
+	var outage tally.Outage
 	for _, result := range e {
 		if result == nil {
 			r.MachinesSilent++
@@ -68,11 +69,15 @@ func (r *Report) countMachines(e evidence) {
 			r.MachinesRestarted++
 		}
 		for _, crew := range result.Crews {
+			outage.Add(crew.Outage)
 			r.PhonesWaiting += crew.Waiting
 			r.Stragglers = append(r.Stragglers, crew.Stragglers...)
 		}
 		lags = append(lags, result.LagS)
 	}
+	r.CopiedS = spreadBy(outage.Waits.Percentile)
+	r.Uncopied = outage.Uncopied
+	r.PhonesStranded = outage.Stranded
 	r.LagS = spreadOf(lags)
 	r.Stragglers = worstFirst(r.Stragglers, mostListed)
 }

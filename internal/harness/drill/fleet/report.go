@@ -31,6 +31,9 @@ type Report struct {
 	PhonesUnenrolled  int            `json:"phones_unenrolled"`
 	PhonesUnsettled   int            `json:"phones_unsettled"`
 	PhonesWaiting     int            `json:"phones_waiting"`
+	PhonesStranded    int            `json:"phones_stranded"`
+	Uncopied          int            `json:"uncopied"`
+	CopiedS           Spread         `json:"copied_s"`
 	LagS              Spread         `json:"lag_s"`
 	Stragglers        []Straggler    `json:"stragglers,omitempty"`
 	Errors            []string       `json:"errors,omitempty"`
@@ -101,8 +104,11 @@ func spreadOf(values []float64) Spread {
 		return Spread{}
 	}
 	slices.Sort(values)
-	at := func(percent int) float64 { return values[(len(values)*percent+99)/100-1] }
-	return Spread{Best: values[0], Median: at(50), P90: at(90), P99: at(99), Worst: at(100)}
+	return spreadBy(func(percent int) float64 { return values[max(1, (len(values)*percent+99)/100)-1] })
+}
+
+func spreadBy(at func(percent int) float64) Spread {
+	return Spread{Best: at(0), Median: at(50), P90: at(90), P99: at(99), Worst: at(100)}
 }
 
 func (s Spread) String() string {
@@ -122,6 +128,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "  phones: %d lost, %d never enrolled, %d not settled by the lead-in, %d still waiting at the end\n",
 		r.PhonesLost, r.PhonesUnenrolled, r.PhonesUnsettled, r.PhonesWaiting)
 	fmt.Fprintf(&b, "  with no server: %d writes copied between phones, and %d rescued from lost ones\n", r.Copied, r.Rescued)
+	fmt.Fprintf(&b, "    seconds to be copied: %s\n", r.CopiedS)
+	fmt.Fprintf(&b, "    when the next server started: %d writes uncopied, and %d phones with none copied\n", r.Uncopied, r.PhonesStranded)
 	fmt.Fprintf(&b, "  machines' lag, in seconds: %s\n", r.LagS)
 	fmt.Fprintf(&b, "  servers: %v, %d not judged\n", r.States, r.SitesUnjudged)
 	for _, g := range r.Groups {

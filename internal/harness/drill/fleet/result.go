@@ -46,6 +46,8 @@ type Record struct {
 	// Waiting counts the phones that ended with a write that was not safe, and Stragglers describes the first few.
 	Waiting    int         `json:"waiting,omitempty"`
 	Stragglers []Straggler `json:"stragglers,omitempty"`
+	// Outage covers only the writes since the machine last started.
+	Outage tally.Outage `json:"outage,omitzero"`
 }
 
 // A Testimony is the word of a site's last server, and what its machine measured.

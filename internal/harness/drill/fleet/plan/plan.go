@@ -26,6 +26,9 @@ type Plan struct {
 	RunS     float64 `json:"run_s"`     // of work after that
 	QuietS   float64 `json:"quiet_s"`   // with no writes; then each last server exports
 
+	// RealOutage plays a long outage in real time, so that phones copy its writes at their real rate. Otherwise it is squeezed.
+	RealOutage bool `json:"real_outage,omitempty"`
+
 	Groups []Group `json:"groups"`
 
 	dir string

@@ -56,3 +56,20 @@ func TestTooFewMachinesAreRefused(t *testing.T) {
 		t.Error("two machines were enough for a small site")
 	}
 }
+
+func TestARealOutageIsNotSqueezed(t *testing.T) {
+	p, err := plan.Load("../../../../../bench/fleet/plans/large.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for realOutage, want := range map[bool]float64{false: 40, true: 1200} {
+		p.RealOutage = realOutage
+		sites, err := p.Sites(3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if down := sites[0].Last().FromS - p.ZeroS(); down != want {
+			t.Errorf("with real_outage %v, there is no server for %v s, want %v", realOutage, down, want)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func (p *Plan) timetable(s *scenario.Scenario) (tt Timetable) {
 		case step.Do == scenario.ServerDies && last >= 0:
 			tt.Lives[last].ToS = tt.Real(step.AtS)
 		case step.Do == scenario.ServerStarts:
-			if last < 0 && step.AtS > 2*outageEndS+outageMiddleS {
+			if last < 0 && !p.RealOutage && step.AtS > 2*outageEndS+outageMiddleS {
 				tt.knots = append(tt.knots, knot{zero + outageEndS, outageEndS}, knot{zero + outageEndS + outageMiddleS, step.AtS - outageEndS})
 			}
 			tt.Lives = append(tt.Lives, Life{Name: step.Server, FromS: tt.Real(step.AtS), ToS: math.Inf(1), ClockOffsetS: step.ClockOffsetS})
