@@ -10,3 +10,4 @@ Seven small machines are enough: two servers, four wards, and an outside system.
 
 **B. Do 2,000 phones on real sockets, and not short of CPU, find hubs, copy with no server, and rebuild as fast as in the drill?** In the drill they share one process and its cores with each other,
 and most of the outage is skipped. [That left open](ten-times-judged.md#what-native-phones-added) whether their scattered copies came from a lack of CPU.
+A hundred phones on each of 20 machines should be enough, which each machine's lag will show. The two servers get a machine each. The half-hour plan runs beside the two short ones, on a second such set.
