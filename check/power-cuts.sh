@@ -24,8 +24,10 @@ is_server() { [ -n "${address[$1]:-}" ]; }
 plug() { mount -o loop,commit=600 "$1.img" "$1"; }
 format() { mkdir -p "$1" && rm -f "$1.img" && mkfs.ext4 -q -b 4096 "$1.img" 96M && plug "$1"; }
 
-serve() {
-	"$lifeboat" serve --data "$1/data" --kit kit --listen "${address[$1]}:7443" --peer "$(url "${other[$1]}")" --no-mdns &
+serve() { # only a blank disk is given the kit: any other must get its key back from a phone or the other server
+	local kit=()
+	[ -d "$1/data/tokens" ] || kit=(--kit kit)
+	"$lifeboat" serve --data "$1/data" "${kit[@]}" --listen "${address[$1]}:7443" --peer "$(url "${other[$1]}")" --no-mdns &
 	until [ -f "$1/data/control" ]; do sleep 0.05; done
 	[ -d "$1/data/tokens" ] || { cp -r tokens "$1/data/" && sync -f "$1/data"; } # the outside system has one token
 	wait
@@ -61,14 +63,15 @@ cut_power() {
 }
 
 inspect() { # before anything can mend it; phones' copies are counted only if all were cut together
-	for dir in "$1"/data "$1"/"$1"?; do
-		[ ! -d "$dir" ] || "$check" disk -lifeboat "$lifeboat" -data "$dir" -verify
-	done
 	if is_server "$1"; then
-		"$check" disk -lifeboat "$lifeboat" -data "$1/data" -of "$(url "$1")"
-	elif [ -n "${2:-}" ]; then
-		for phone in "$1x" "$1y"; do "$check" disk -lifeboat "$lifeboat" -data "$1/$phone" -of "$phone" -round "$2"; done
+		"$check" disk -lifeboat "$lifeboat" -data "$1/data" -kit kit -verify
+		"$check" disk -lifeboat "$lifeboat" -data "$1/data" -kit kit -of "$(url "$1")"
+		return
 	fi
+	for phone in "$1x" "$1y"; do
+		"$check" disk -lifeboat "$lifeboat" -data "$1/$phone" -verify
+		[ -z "${2:-}" ] || "$check" disk -lifeboat "$lifeboat" -data "$1/$phone" -of "$phone" -round "$2"
+	done
 }
 
 cut_one() { fault "power cut" "$1" && cut_power "$1" && inspect "$1" && start "$1"; }
