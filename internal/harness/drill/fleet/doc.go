@@ -10,7 +10,8 @@
 //   - `settle_s`: Each phone syncs once, and so takes its share and its custody.
 //   - `lead_in_s`: Servers and phones restart with no shortcut, on the radio, and work at the real rate. Then every first
 //     server is destroyed.
-//   - `run_s`: The timelines play, under load. An outage of more than 40 s is squeezed into 40, with all its writes.
+//   - `run_s`: The timelines play, under load. An outage of more than 40 s is squeezed into 40, with all its writes,
+//     unless the plan sets `real_outage`.
 //   - `quiet_s`: No more writes. Then each last server's export is counted.
 //
 // No machine waits for another. One that falls behind shows in the report, as `phones_unsettled`, `lag_s` or `unfinished`. The
@@ -70,6 +71,9 @@
 //   - `matched`, `placed`: Recovered events whose contents, and then also positions, a digest confirmed.
 //   - `copied`, `rescued`: Writes that were called copied; and writes of destroyed phones that were recovered, though never
 //     called safe.
+//   - `copied_s`: For each write that was due before a site's first replacement started, and after its first server died,
+//     the seconds until it was copied. One that was not copied by then counts with its wait, and under `uncopied`.
+//   - `phones_stranded`: Phones that wrote in that outage, and had none of those writes copied.
 //   - `forfeited`: Writes that went with their phones, within the promises.
 //   - `phones_waiting`, `stragglers`: Living phones that ended with a write not yet safe, and the worst of them: outbox, link
 //     and last error. This breaks no promise, but after a quiet spell it needs explaining.
