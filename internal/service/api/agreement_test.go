@@ -24,6 +24,19 @@ func (s *site) got(path string) gjson.Result {
 	return gjson.Parse(s.do(request{path: prefix + path}).Body.String())
 }
 
+// allRecords joins the parts of an answer. A busy server divides even a short one, to keep its caller from waiting.
+func (s *site) allRecords(question string) gjson.Result {
+	var records []string
+	for next, more := "", true; more; more = next != "" {
+		part := s.got("/records?" + question + "&after=" + next)
+		for _, r := range part.Get("records").Array() {
+			records = append(records, r.Raw)
+		}
+		next = part.Get("next").Str
+	}
+	return gjson.Parse("[" + strings.Join(records, ",") + "]")
+}
+
 // The lists are read between the writes, so that what they remember must follow each change.
 func TestTheBoardAndRecordsAgreeWithEachFullChart(t *testing.T) {
 	s := newSite(t, 3, server.Config{Care: cases.Care()})
@@ -45,9 +58,9 @@ func TestTheBoardAndRecordsAgreeWithEachFullChart(t *testing.T) {
 			}
 		}
 		s.write(0)
-		board, records := s.got("/board").Get("patients"), s.got("/records?drug=morphine").Get("records")
+		board, records := s.got("/board").Get("patients"), s.allRecords("drug=morphine")
 		listed := map[string]bool{}
-		for _, r := range s.got("/records?from=2000-01-01").Get("records").Array() {
+		for _, r := range s.allRecords("from=2000-01-01").Array() {
 			line := r.Get("id").Str + " of " + r.Get("patient").Str
 			if listed[line] {
 				t.Errorf("round %d: records has %s twice", round, line)
