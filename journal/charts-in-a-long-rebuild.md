@@ -69,3 +69,29 @@ In one run on a loaded machine, every promise held and no write was lost.
 | The board, with `?partial` | It lacked an eighth of the patients at 254 s, and said that charts were unread | 6 s |
 | Peak memory | 976 MiB | 600 MiB |
 | Every write to stamped; to safe, p99 | 0.7 s; 2.7 s | |
+
+## The phones had no directory
+
+The next run at 17 million had the log of reasons. It said that the rebuilding server's snapshot had no charts at all. We then listed what the prepared phones held: 1.5 MB of counts each, and no volume or snapshot.
+
+A snapshot is now made from the list of charts in use, and a server's first list reads every chart. A real server makes that list when the site is small, and keeps it up. The drill grows months of history with no phones, and then
+plays the last twelve hours in a few minutes, so its history had ended before any directory was sent. The change that was meant to help quiet patients had thus taken the directory out of the very drill that measured it.
+We take that to be why the run at 67 million was slow too, but have not repeated that run.
+
+| Option | Why, or why not |
+| --- | --- |
+| Send volumes while the list is being made | In ordinary use the snapshot would then come one sync later. A real site gains only a few minutes after an upgrade, when its phones still have the old directory. |
+| Have the drill wait for the directory at the end of its history | Every phone would have a fresh snapshot, which is kinder than life |
+| **Have the drill wait once, before it plays the last hours** | Snapshots then age and are renewed as they would be |
+
+| One run each at 17 million, on a machine loaded five times over | Charts in use |
+| --- | --- |
+| With no directory | Not there at 33 s, with 815 of 1,165 pages' essentials still to come. We stopped the run. |
+| With it | 15.9 s, of which 10 went on the outboxes |
+
+Neither run was judged. This corrects the measurement, and makes no real site quicker.
+
+The same log showed a limit that a real site could meet. The oldest patient had about 3,200 essential records after 24 weeks, and a snapshot left out any chart with over 4,096. At fifteen months that chart would have waited for every page.
+The limit is now 16,384, and a long chart has a section to itself, so that a phone with too little room for it can still hold other sections. Its gain is shown only by its test.
+
+We also suspected that a very long chart is refused because abridging drops some of its holes. That did happen, on a chart of 25,000 records, but the API then read it whole and gave it.
