@@ -66,7 +66,9 @@ func (s *site) rolesAreLimited() {
 	s.boot(reader, holder)
 	for _, p := range []*phone{reader, holder} {
 		w := p.write("P-1", `{"from":"`+p.name+`"}`, record.Stranger)
-		s.expect(7, "a reader's or a holder's phone takes no write", p.reaches(w, record.Refused))
+		must(p.reaches(w, record.Refused, record.Local, record.Stamped, record.Safe))
+		// A write that the phone takes and the server then refuses has an id.
+		s.expect(7, "a reader's or a holder's phone takes no write", unless(p.Told(w).ID == "", "%s says %+v", p.who, p.Told(w)))
 	}
 	s.recovers(v)
 
