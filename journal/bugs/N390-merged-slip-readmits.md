@@ -7,7 +7,7 @@
 **Fix.** A tag whose first record is dated before the discharge is the last stay's. That needs a discharge with a time.
 
 **Undone in part.** At first a record over six hours before a discharge with no time counted too. The next tester showed that this took a red patient off the boards with no alert,
-which is worse than readmitting one. That case of the test is now expected to fail, as N394, and the tester's case has its place.
+which is worse than readmitting one. That case of the test became N394, and the tester's case took its place.
 
 **Not done.** Leaving out every triage that is typed amid paperwork would also drop real returns, with no alert.
 

@@ -49,7 +49,7 @@ None lost its alert, and nobody who was here left a board. Of the 489, all but 1
 A patient who is only raised has no dose due, and the daily report counts no return, until they are registered. Another ward's phone keeps up to seven more old readings of a chart that began from paper.
 
 **Tests.** `TestNoReturnIsLostToTheLastStaysDischarge`, `TestAPatientWhoMayBeBackIsOnABoardUntilSomebodySaysWhich`, `TestPlainPaperworkRaisesNoReturn` and `TestAStayThatRestsOnASlipIsRaised`.
-`TestAReturnThatIsOnlyAMoveIsNotLost` and `TestPaperworkBringsNobodyBack` are expected to fail.
+`TestAReturnThatIsOnlyAMoveIsNotLost` and `TestPaperworkBringsNobodyBack` were expected to fail, until stays were named.
 
 **What the alert costs.** A further independent tester (a model) showed four ways in which a patient who has gone is now on a board with `stay`, all right before it:
 a discharge dated by its day alone after that day's move; a move and an order, and then a discharge dated half an hour back; a move and a triage from paper after a discharge with no time; and a move and an earlier stay's discharge, both typed late.
