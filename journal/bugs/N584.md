@@ -13,3 +13,6 @@ The task is written whatever the names are, since one name can be spelt in two s
 
 **A story with cloned phones that never settled** was no fault of the engine. It cloned a phone, and later restored one of the two devices from an old backup. The server had heard that device, and cannot tell a wiped one from one in a locker.
 So the site was `whole`, but only as of that device's last report, and the script waited for that time to advance. Once the device was written off, it did.
+
+**Queues and beds** had 130 of 450 charts uncounted after a minute, and had never been seen to finish at that size. That run kept leaving the screen, and the app counts only while it is in use.
+Left open, with the processor slowed 3.4 times on a loaded machine, it counted all 447 in 25 s. That is one run. Promise 5 states the wait.
