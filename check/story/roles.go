@@ -25,6 +25,7 @@ func (s *site) rolesChange() {
 	s.quiet()
 	d.found("a", "b", "mirror", "standby")
 	a, b, mirror, standby := d.servers[0], d.servers[1], d.servers[2], d.servers[3]
+	waitOutCrowds(a.api.HTTP) // which all four share
 	for i := range 3 {
 		d.boot(d.join(a, fmt.Sprint("door-", i)))
 	}
@@ -77,6 +78,13 @@ func (s *site) rolesChange() {
 	d.boot(d.phones...)
 	d.round("the mirror is made the site's server", mirror)
 	s.busy()
+}
+
+// waitOutCrowds has a client wait for every answer. Its usual limits let it leave a frozen server quickly. Here no frozen
+// server is asked, and hundreds of handshakes at once can take longer than that on a busy machine.
+func waitOutCrowds(c *http.Client) {
+	c.Timeout = patience
+	c.Transport.(*http.Transport).TLSHandshakeTimeout = patience
 }
 
 // oldDiskLeads restores the leader from a backup that lacks a round's changes, with no spare to tell it of them.
