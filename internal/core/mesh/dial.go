@@ -185,7 +185,7 @@ func (m *Mesh) bestHubs(wanted int) (chosen []*candidate) {
 		if a.Slow != b.Slow { // even a hub that has failed is a better try than one that would fill the channel
 			return a.Compare(b.Hub)
 		}
-		return cmp.Or(cmp.Compare(max(a.demotedUntil, m.now), max(b.demotedUntil, m.now)), doubt(a)-doubt(b), a.Compare(b.Hub))
+		return cmp.Or(cmp.Compare(max(a.demotedUntil, m.now), max(b.demotedUntil, m.now)), doubt(a)-doubt(b), m.distance(a)-m.distance(b), a.Compare(b.Hub))
 	})
 	for _, anyWard := range []bool{false, true} {
 		for _, c := range m.known.candidates {

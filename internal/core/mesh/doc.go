@@ -7,7 +7,8 @@
 //   - If it can listen, it is a hub. Other phones dial it and become its members. It advises them which holders to use, its
 //     crew, and passes offers and replies between them. A hub is also a member of itself, over a link in memory.
 //
-// There is no election. Phones rank hubs alike, and each links to the best two that answer.
+// There is no election. Phones rank hubs alike, and each links to the best two that answer. A site that is too large for one hub is
+// divided into groups of wards, and a phone ranks its own group's hubs first.
 //
 // Like the rest of the core, a Mesh has no socket, file, clock or goroutine. The phone's host syncs the store before it acts
 // on an [Output], so no acknowledgement leaves before its stretch is on the disk.
@@ -25,6 +26,7 @@
 //
 //	link.go      the handshake, and the limits on a peer
 //	dial.go      which hubs to link to; known.go remembers them, and discover.go looks for more
+//	groups.go    how a large site shares its phones among hubs
 //	member.go    a member's side of its link to a hub
 //	hub.go       passing offers and replies on; crew.go chooses the holders
 //	author.go    what to offer, and to whom; parcel.go follows an offer, tally.go records who holds what, and copies.go counts

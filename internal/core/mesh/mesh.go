@@ -232,7 +232,8 @@ func (m *Mesh) Busy() bool {
 type siteFacts struct {
 	vector roster.Vector
 	wards  int
-	phones int // those that are still in use
+	phones int             // those that are still in use
+	group  map[string]bool // the wards whose hubs this phone prefers; nil if it has no preference
 }
 
 // followRoster shuts out peers that have been revoked, stops showing records to those that may no longer read, and counts the wards again.
@@ -262,7 +263,7 @@ func (m *Mesh) readRoster() {
 		}
 	}
 	delete(wards, "")
-	m.site = siteFacts{vector: m.cfg.Roster.Vector(), wards: len(wards), phones: phones}
+	m.site = siteFacts{vector: m.cfg.Roster.Vector(), wards: len(wards), phones: phones, group: groupOf(m.wardOf(m.self.Phone), wards, phones)}
 }
 
 // member finds an enrolment, and reports whether it is one that may be dealt with.
