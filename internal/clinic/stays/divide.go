@@ -60,6 +60,8 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 		arrives := c.arrives(r, newBand)
 		if arrives {
 			arrivals = append(arrivals, r)
+		} else if r.Admits() && r.DoneEarlier() && c.names.filed[r] == nil {
+			c.backdatedAdmission[c.names.named(r)] = r
 		}
 		switch {
 		case arrives && r.Kind == record.KindRegister || r.Kind == record.KindMove && c.names.named(r) == nil:
@@ -175,8 +177,11 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 	if ended < 0 {
 		return len(arrivals)
 	}
-	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
 	next := arrivals[0]
+	if earlier := c.backdatedAdmission[next]; earlier != nil && earlier.CareTime() <= leftBy(discharge) {
+		return ended // that admission accounts for the discharge, so the arrival may be a return
+	}
+	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
 	atOneSitting := next == named && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
 	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (atOneSitting || previous == nil && c.opensChart(next)) {
 		c.typedUp[discharge] = true

@@ -17,6 +17,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 	c := &Chart{
 		timing: timing{Knowledge: k, typedUp: map[*record.Record]bool{}, wasDisputed: map[*record.Record]bool{}}, history: h, names: readNames(h, k),
 		placed: map[string]bool{}, bounds: map[*record.Record]int{}, stayOf: map[*record.Record]*Stay{}, unfiled: map[*record.Record]bool{},
+		backdatedAdmission: map[*record.Record]*record.Record{},
 	}
 	deaths := slices.DeleteFunc(h.Of(record.KindDischarge), func(r *record.Record) bool { return !Died(r) })
 	c.Death = k.InCareOrder(deaths).Last()

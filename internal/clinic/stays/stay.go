@@ -83,6 +83,8 @@ type Chart struct {
 	placed       map[string]bool           // the wristbands that have a registration, a move or a discharge
 
 	landmarked map[string]bool // see hasLandmark
+	// backdatedAdmission gives, for an arrival, a second admission that was typed from paper into its stay.
+	backdatedAdmission map[*record.Record]*record.Record
 }
 
 // Last gives the latest stay. A chart with no record that stands has an empty one.
