@@ -145,7 +145,7 @@ func (l *Large) send(made delivery.Sources, c *clients.Session, items []runstore
 		spans = append(spans, it.Span)
 	}
 	set := event.SpansOf(spans...)
-	indexes := l.replicator.IndexRuns(made, l.replicator.UnnamedBefore(c, set))
+	indexes := l.replicator.IndexAhead(made, c, set)
 	for _, it := range items {
 		l.lanes.Add(c, delivery.Bulk, delivery.Runs(wire.Runs{Keep: true}, append(indexes, l.sealer.Stored(it))...))
 		indexes = nil

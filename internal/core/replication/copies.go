@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -85,6 +84,7 @@ func (r *Replicator) copyToMirrors(made delivery.Sources, rebuilding bool) {
 func (r *Replicator) nameToMirror(made delivery.Sources, c *clients.Session) {
 	owed := r.indexOwed(c, r.unmirrored)
 	if len(owed) > 0 {
+		owed = owed.Union(r.indexOwed(c, owed)) // it may arrive without the copies
 		r.lanes.Add(c, delivery.Express, delivery.Runs(wire.Runs{}, r.IndexRuns(made, owed)...))
 	}
 	k := r.keepers.Of(c)
@@ -105,14 +105,14 @@ func (r *Replicator) copies(send func(c *clients.Session, lacked event.Spans) ev
 // A phone is sent only about so many bytes of them, and a mirror all. It returns what it sent.
 func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane delivery.Lane, set event.Spans, room int64, phonesFull bool) event.Spans {
 	like := wire.Runs{Keep: c.Client.Mirror == nil, Anchored: r.anchoredFromStart()}
-	var from []delivery.Source
+	var owed event.Spans
 	largest := int64(largePage)
 	if like.Keep {
 		var bytes int64
 		set, bytes = r.nextCopies(c.Client, set, room, phonesFull)
 		largest = min(largest, c.Client.Space.Free)
 		c.Client.Space.Free -= bytes
-		from = r.IndexRuns(made, r.indexOwed(c, set))
+		owed = r.indexOwed(c, set)
 		k := r.keepers.Of(c)
 		k.promised = k.promised.Union(set).Intersect(r.unsafe)
 	}
@@ -120,26 +120,30 @@ func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane 
 	limit := func(page event.Span) event.Spans {
 		return r.history.Ledger.HeldIn(page).Minus(r.backlog.Within(page).Union(r.history.Runs.Apart().Within(page)).Minus(set))
 	}
+	sealed := func(part event.Spans) (from []delivery.Source) {
+		for _, span := range delivery.Pieces(part, limit) {
+			from = append(from, r.sealer.Sealed(made, span, run.Whole))
+		}
+		return from
+	}
+	// Each message has only the index that its own entries need. A later index would pass over entries still to be sent.
+	send := func(shown event.Spans, from []delivery.Source) {
+		earlier := owed.Intersect(shown.FromStart())
+		owed = owed.Minus(earlier)
+		r.lanes.Add(c, lane, delivery.Runs(like, append(r.IndexRuns(made, earlier), from...)...))
+	}
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		for _, it := range r.history.Runs.InPage(page) {
 			if history.IsPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
 				// A page may be stored in parts. What comes before this one must not arrive after it.
 				earlier := part.Intersect(event.Spans{it.Span}.FromStart()).Minus(event.Spans{it.Span})
-				for _, span := range delivery.Pieces(earlier, limit) {
-					from = append(from, r.sealer.Sealed(made, span, run.Whole))
-				}
-				r.lanes.Add(c, lane, delivery.Runs(like, append(slices.Clip(from), r.sealer.Stored(it))...))
-				from = nil
+				send(event.Spans{it.Span}, append(sealed(earlier), r.sealer.Stored(it)))
 				part = part.Minus(earlier).Minus(it.Carries())
 			}
 		}
-		for _, span := range delivery.Pieces(part, limit) {
-			from = append(from, r.sealer.Sealed(made, span, run.Whole))
-		}
-		if len(from) > 0 {
-			r.lanes.Add(c, lane, delivery.Runs(like, from...))
-			from = nil
+		if from := sealed(part); len(from) > 0 {
+			send(part, from)
 		}
 	}
 	if like.Keep {

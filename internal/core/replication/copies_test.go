@@ -4,7 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/history/historytest"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/storetest"
 )
 
 // rounds calls a step every millisecond for a while, and counts how often a time that it keeps has moved.
@@ -47,4 +53,54 @@ func TestABacklogInThousandsOfPiecesSitsOutRoundsOfCopies(t *testing.T) {
 			t.Errorf("a backlog in %d pieces was in %d of 20 rounds, not %d", pieces, got, want)
 		}
 	}
+}
+
+// wantNoPositionSkipped fails if the messages up to any one of them show a position, and not every earlier one.
+func wantNoPositionSkipped(t *testing.T, messages []wire.Message, wanted event.Spans) {
+	t.Helper()
+	var shown event.Spans
+	for _, m := range messages {
+		for _, r := range m.(*wire.Runs).Runs {
+			shown = shown.Union(event.Spans{r.Seal.Span()})
+		}
+		if !shown.Covers(shown.FromStart()[0]) {
+			t.Errorf("a phone that lost its server now would have only %v", shown)
+		}
+	}
+	if left := wanted.Minus(shown); len(left) > 0 {
+		t.Errorf("%v was not sent", left)
+	}
+}
+
+// acrossTwoPages stamps over a page of entries. It returns the first page's last, and the second's first and third.
+func (c *crowd) acrossTwoPages() event.Spans {
+	end := c.stamp(1)[0].Page().To
+	signer := historytest.New(c.t).Signer()
+	for span := range c.stamp(int(end) + 2).ByPage() { // copies are sized by the stored runs
+		read, _ := c.history.Ledger.Reader(span)
+		entries, err := read()
+		storetest.Must(c.t, err)
+		_, _, err = c.history.Runs.Add(signer.Seal(entries, run.Whole, codec.Quick))
+		storetest.Must(c.t, err)
+	}
+	term := c.history.Term()
+	return event.Spans{{Term: term, From: end, To: end + 1}, {Term: term, From: end + 3, To: end + 3}}
+}
+
+func TestCopiesOfTwoPagesNeverShowAPositionBeforeAnEarlierOne(t *testing.T) {
+	c := newCrowd(t, 1)
+	set := c.acrossTwoPages()
+	c.sendCopies(delivery.Sources{}, c.phones[0], delivery.Prompt, set, 1<<20, false)
+	sent[*wire.Runs](c)
+	wantNoPositionSkipped(t, c.out, set)
+}
+
+func TestAnIndexThatGoesAheadSkipsNoPosition(t *testing.T) {
+	c := newCrowd(t, 1)
+	set := c.acrossTwoPages()
+	for _, index := range c.IndexAhead(delivery.Sources{}, c.phones[0], set) {
+		c.lanes.Add(c.phones[0], delivery.Prompt, delivery.Runs(wire.Runs{}, index))
+	}
+	sent[*wire.Runs](c)
+	wantNoPositionSkipped(t, c.out, set.FromStart().Minus(set))
 }

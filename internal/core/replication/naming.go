@@ -75,6 +75,13 @@ func (r *Replicator) UnnamedBefore(c *clients.Session, shown event.Spans) event.
 	return r.naming.unnamed.Intersect(shown.FromStart()).Minus(shown).Minus(c.Client.Holdings.Index)
 }
 
+// IndexAhead is the index to send a session ahead of messages that show it some positions. That index shows positions
+// too, so it includes any of those that come before its own last.
+func (r *Replicator) IndexAhead(made delivery.Sources, c *clients.Session, shown event.Spans) []delivery.Source {
+	owed := r.UnnamedBefore(c, shown)
+	return r.IndexRuns(made, owed.Union(r.UnnamedBefore(c, owed)))
+}
+
 // inheritUnnamed takes up the naming that an earlier server, or this one before a restart, did not finish. The end of
 // its term may be on this disk alone, and a phone that was shown part of that would prove the rest to exist.
 func (r *Replicator) inheritUnnamed(shown event.Spans) {

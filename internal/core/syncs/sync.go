@@ -102,7 +102,7 @@ func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, t
 	for _, it := range pages {
 		shown = append(shown, it.Span)
 	}
-	for _, index := range s.Replicator.IndexRuns(made, s.Replicator.UnnamedBefore(c, event.SpansOf(shown...))) {
+	for _, index := range s.Replicator.IndexAhead(made, c, event.SpansOf(shown...)) {
 		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, index))
 	}
 	if c.Client.Mirror != nil { // in a rebuild too, since the sync's end tells it that it has all that the server has
@@ -133,7 +133,7 @@ func (s *Syncer) nameUnpaged(r *round, c *clients.Session) {
 			bodies = append(bodies, s.Sealer.Stored(it))
 		}
 	}
-	earlier := s.Replicator.IndexRuns(delivery.Sources{}, s.Replicator.UnnamedBefore(c, lacked))
+	earlier := s.Replicator.IndexAhead(delivery.Sources{}, c, lacked)
 	for _, index := range append(earlier, namingLarge(bodies)...) {
 		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, index))
 	}
