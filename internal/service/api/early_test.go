@@ -54,6 +54,7 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.write(1, line("in", "note", `{"text":"awake"}`), line("in", "drug_order", `{"drug":"morphine"}`))
 	s.stop()
 	s.replace()
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
 	s.await("/api/v1/charts/patient/in", fields{
 		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "3", "patient.allergies": "penicillin", "timeline": "awake",

@@ -28,6 +28,7 @@ func TestAHugeChartHasWhatASnapshotLendsIt(t *testing.T) {
 	}
 	s.stop()
 	s.replace()
+	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
 	want := fields{"records": "23", "early.from_snapshot": "2", "timeline.1.body.substance": "penicillin", "timeline.22.body": "photo"}
 	s.await(v1+"charts/patient/in", want)
