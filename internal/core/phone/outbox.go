@@ -71,7 +71,7 @@ type outbox struct {
 	link     event.ID // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
 	saved    lastSaved
-	released uint64   // the number of the newest that has left the outbox
+	released trace    // what is stored under lastKey
 	receipts uint64   // the number of the newest stored receipt
 	next     event.ID // of the next write
 	bytes    int64    // on disk
@@ -95,7 +95,7 @@ type outbox struct {
 func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
 	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget)}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
-	o.released = o.last.Number
+	o.released = o.last
 	o.saved = lastSaved{before: o.last.Position, newest: o.last.Position}
 	keys := slices.Sorted(maps.Keys(st.List()))
 	o.loadWrites(keys)
@@ -239,18 +239,21 @@ func (o *outbox) release(safe event.Spans) (notices []Notice) {
 	return notices
 }
 
-// noteReleased stores the trace of the newest of some writes that are leaving. The newest write of all may not be durable
-// yet, and the next boot must not be linked to one that is gone.
+// noteReleased brings the stored trace up to date for some writes that are leaving. It names the newest that has left:
+// the newest of all may not be durable yet, and the next boot must not be linked to one that is gone.
+// An older write can have the highest position, since a live write may be stamped ahead of a backlog.
 func (o *outbox) noteReleased(leaving []*pending) {
-	var newest *pending
+	latest := o.released
+	latest.Position = o.saved.newest
 	for _, w := range leaving {
-		if w.number > o.released {
-			o.released = w.number
-			newest = w
+		if w.number > latest.Number {
+			latest.Number = w.number
+			latest.ID = w.id
 		}
 	}
-	if newest != nil {
-		o.store.Put(lastKey, pack.Record(trace{Number: newest.number, ID: newest.id, Position: o.saved.newest}))
+	if latest != o.released {
+		o.released = latest
+		o.store.Put(lastKey, pack.Record(latest))
 	}
 }
 

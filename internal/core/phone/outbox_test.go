@@ -105,3 +105,23 @@ func TestABootRepeatsItsLinkUntilTheLastOnesWritesAreSafe(t *testing.T) {
 		t.Fatalf("the link %s is still repeated", link)
 	}
 }
+
+// The live view tells colleagues that only a server can give this phone's writes up to that position.
+func TestTheHighestSafePositionOutlivesABootWhicheverWriteHadIt(t *testing.T) {
+	st := memstore.New()
+	o := bootOutbox(t, st, 1)
+	older, newer := o.add(write, "").ID, o.add(write, "").ID
+	at := event.Position{Term: event.NewTerm(2, 0)}
+	for _, id := range []event.ID{newer, older} {
+		at.Seq++
+		o.setState(o.byID[id], event.Stamped, at)
+		o.release(event.Spans{at.Span()})
+	}
+	o = bootOutbox(t, st, 2)
+	if o.saved.before != at {
+		t.Errorf("its saved writes are said to end at %s, not %s", o.saved.before, at)
+	}
+	if o.link != newer {
+		t.Errorf("the boot follows %s, not %s", o.link, newer)
+	}
+}

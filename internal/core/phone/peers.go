@@ -24,7 +24,7 @@ const termWithin = 5 * time.Second
 func (p *Phone) Mesh() *mesh.Mesh { return p.mesh }
 
 func (p *Phone) openMesh() {
-	if o, held := p.outbox, p.runStore.Holdings().Index; o.released > 0 && o.saved.newest.Seq == 0 && len(held) > 0 {
+	if o, held := p.outbox, p.runStore.Holdings().Index; o.released.Number > 0 && o.saved.newest.Seq == 0 && len(held) > 0 {
 		last := held[len(held)-1].Last() // releases up to 0.6.0 stored no position
 		o.saved = lastSaved{before: last, newest: last}
 	}
