@@ -123,6 +123,9 @@ func (w *World) viewsSettle(l line) {
 	if hasServer() {
 		return
 	}
+	for _, d := range w.living() {
+		d.slowBy = 0 // a roaming phone's delay is a fault too, and makes its hub hold posts back for copies
+	}
 	w.wait(turnPageEvery - w.now%turnPageEvery + time.Second)
 	for _, d := range phones {
 		d.write(w.compose(20))
