@@ -143,8 +143,12 @@ func (b *Books) needOf(a *author, turn outboxes.Turn) need {
 	if len(wanted) == 0 || b.asked(a.phone) {
 		return n
 	}
+	needsTrusted := len(b.askAgain.Of(a.phone)) > 0
 	var offered []stretch.Range
 	for _, c := range a.copies {
+		if needsTrusted && c.by.client.Member.Revoked {
+			continue
+		}
 		if wanted.Overlaps(c.ids) && b.mayAsk(c.by, a.expected, turn) {
 			n.copies = append(n.copies, c)
 			offered = append(offered, c.ids)

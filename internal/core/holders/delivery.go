@@ -131,6 +131,7 @@ func (b *Books) Take(d Delivery, take func(e event.Event, hasRival bool) Outcome
 	for _, e := range d.Events {
 		outcome := take(e, h.list.Rivals.Has(e.ID))
 		b.Note(&e, outcome)
+		b.noteSource(h, e.ID, outcome)
 		if outcome == Declined {
 			declined.Add(e.ID)
 		} else {

@@ -63,6 +63,9 @@ type Books struct {
 	ofRevoked stretch.Ranges // and these of them because their authors were revoked
 	filling   stretch.Ranges // these have come, and are on their way into holes
 
+	fromRevoked stretch.Ranges // these are for review only because a revoked holder brought them: see revoked.go
+	askAgain    stretch.Ranges // and another holder has these of them, as of the last Review
+
 	releasedAt time.Duration
 	tally      Tally
 }
@@ -209,7 +212,8 @@ func (b *Books) Review(filling bool, outboxComing func(author event.PhoneID) boo
 		b.filling = nil
 	}
 	b.placed.find(b.history, b.carried)
-	lacked := b.lacked(b.carried)
+	b.askAgain = b.onTrustedHolders(b.fromRevoked.Minus(b.placed.ids))
+	lacked := b.lacked(b.carried).Union(b.askAgain)
 	b.wanted = slices.DeleteFunc(lacked.Minus(b.filling), func(r stretch.Range) bool { return outboxComing(r.Phone) })
 	for _, h := range b.holders {
 		h.client.Owes = h.owes(lacked)
