@@ -41,6 +41,8 @@ export async function openConsole(site) {
   await page.goto(`${site.url}/console/`);
   await page.getByLabel("Kit file").setInputFiles(site.kit);
   await press(page, "Sign in with the kit");
+  // Signing in loads the page again, and a route that a test adds in the middle of that can be lost.
+  await page.getByRole("button", { name: "Sign out" }).waitFor();
   return page;
 }
 
