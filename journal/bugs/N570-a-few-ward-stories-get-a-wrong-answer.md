@@ -1,6 +1,6 @@
 # N570. A few ward stories get a wrong answer that is not marked
 
-**Found by** [the judge of clinical truth](../clinical-truth.md): 28 of 100,000 stories, in 3 of which a patient in care was shown as having left (seeds 3021716, 3030769 and 3058977). **Every known story is mended. A clean run of 100,000 on one commit is still owed.**
+**Found by** [the judge of clinical truth](../clinical-truth.md): 28 of 100,000 stories, in 3 of which a patient in care was shown as having left (seeds 3021716, 3030769 and 3058977). **Every known story is fixed, and 100,000 fresh ones then passed.** The rest is a limit of promise 6.
 
 ## First step: a rule for each cause
 
@@ -54,18 +54,24 @@ The rest were single faults, such as a dose that fitted two orders, and the app 
 | Widening the second, and mending the app's registration | 1 of 200,000 |
 | Further single faults | 2 of 100,000; then 1 of 400,000, which was mended too |
 
-The judge itself, now with hubs, was then started three times on fresh seeds. Each run was stopped before its 100,000.
+The judge itself, now with hubs, then played fresh seeds six times.
 
 | From seed | Stories, at least | Wrong and unmarked |
 | --- | --- | --- |
 | 12000000 | 75,000 | 1: a slow clock's unstamped stop passed for a plan. Such an order is now not known to be due. |
 | 13000000 | 63,000 | 1: a corrected discharge left the patient off the board of a phone that was behind the server's list. Mended. |
 | 14000000, with both mended | 60,000 | 0. Time ran out. |
+| 15000000 | 50,000 | 0. It was stopped for the fixes of [N585](N585.md). |
+| 16000000 | 100,000 | 1: a return was the chart's first record, and the earlier stay's discharge ended it, even once that stay's own arrival had been typed. It now goes under To sort. |
+| **17000000, on ff1c717c** | **100,000** | **0** |
+
+In that last run, 98 of the 12,872 stories in the app with no outage and no slip needed sorting, which is 0.76%. Of 16.1 million answers, 164,683 differed from the truth and were marked.
 
 ## What is left
 
-Each batch brought a new kind of story, so expect more. The judge does not draw these two:
+Each batch brought a new kind of story, so expect more. The judge does not cover these three:
 
+- In that last story, the chart is still wrong until the earlier arrival is typed. Its records until then are those of one stay that was typed up from paper.
 - A return whose only records are doses or vital signs goes by the clocks, unless one was plainly wrong.
 - A clock that is set back while its phone sleeps or is off, by less than that time, is only flagged as unchecked.
 
