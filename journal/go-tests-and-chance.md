@@ -4,7 +4,7 @@ One test that fails by chance stops a release. We searched for them before 0.7.0
 
 ## What found them
 
-Plain repeats found nothing. These did, on six cores with several packages running at once:
+Plain repeats found only the two faults of the doors' test, under the race detector. These found the rest, on six cores with several packages running at once:
 
 - **Random pauses**, in a build that was not kept: up to 2 s before a dial, and up to 0.6 s around reads, jobs and syncs. A pause costs no processor time, and gives orders of events that load seldom does.
 - **A limit cut to nothing.** Where the product answers differently when time is short, we ran the tests with no time at all.
@@ -22,6 +22,8 @@ Plain repeats found nothing. These did, on six cores with several packages runni
 | `TestFilesAloneRebuildAHistoryThatIsInShares` | It took "Any 2 of these 6 phones" for all records. The promise reaches only to the last syncs, and may state an earlier end. | It and three like it wait for a promise that covers every write. |
 | `TestTheBoardAndRecordsAgreeWithEachFullChart` | After 1.2 s a search answers in parts, and the test read only the first. | It reads them all. |
 | `TestEveryServerKeepsItsDoorsThroughChangesOfRole` | Its client gave up a handshake after 3 s, while the test itself made hundreds at once. The judge took no answer for a wrong one. | That client waits a minute, like the story's other waits. |
+| The same | It asked for dozens of exports at once. A server makes two at a time, and rightly turns away those that wait too long. | Live passes take turns at the leader. Ended ones still come in a crowd. |
+| `TestAHugeChartHasWhatASnapshotLendsIt` | It compared two reads of an early chart while the rebuild was still bringing that chart's records. | It waits for the rebuild to end. |
 | Found by reading: ports | Three packages chose lasting ports from one range, at the same time. | Each has its own range. |
 | Found by reading: two backups | They copied a running server's folder, from which files come and go. | They read it until two readings agree. |
 | Found by reading: two absent phones | Other phones begin to carry a phone's writes half a second after the server goes. The tests counted on being quicker. | The others are off meanwhile. |

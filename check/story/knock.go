@@ -30,6 +30,10 @@ var requests = []request{
 
 // knock tries a token or a sign-in at a server that has the leader's roster.
 func (d *doors) knock(p *pass, v *server, leads bool) {
+	if leads && p.holdsAt(v) { // a server makes only a few exports at once, and rightly turns away a crowd
+		d.exporting.Lock()
+		defer d.exporting.Unlock()
+	}
 	for _, r := range requests {
 		code, said := d.ask(p, v, r)
 		switch {

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lifeboat/check/client"
@@ -46,6 +47,8 @@ type doors struct {
 	*site
 	passes []*pass
 	blank  *server // the standby, until it takes over
+
+	exporting sync.Mutex // held while a live pass is tried at the leader
 }
 
 func (d *doors) add(kind string, home *server) *pass {
