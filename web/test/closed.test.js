@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
-import { commandLinePhone, load, phonesWard, serversWard } from "./ward.js";
+import { checkedWithServer, commandLinePhone, load, phonesWard, serversWard } from "./ward.js";
 
 /**
  * @param {string} key
@@ -55,6 +55,7 @@ test("a phone that was closed shows the server's ward, or says what it lacks", a
   });
 
   await t.test("with no server, its lists say so, and another ward's patient has their allergy", async () => {
+    await checkedWithServer(phone); // other wards' charts come after its own
     await site.destroy();
     await phone.sees("No server: anything written on other phones");
     await phone.openChart("P-4");

@@ -4,6 +4,7 @@ import { after, before, test } from "node:test";
 import { screenshot } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site, zone } from "./site.js";
+import { checkedWithServer } from "./ward.js";
 
 /** @type {Site} */
 let site;
@@ -54,6 +55,7 @@ test("a colleague's vital signs take that task off the list", async () => {
 });
 
 test("with no server, a tourniquet leads the list and is on both papers", async () => {
+  await checkedWithServer(phone);
   await site.stop();
   await phone.openChart("P-1");
   await phone.record("Tourniquet", { "Which limb, and where": "left thigh" });

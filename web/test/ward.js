@@ -65,3 +65,17 @@ export async function phonesWard(phone, list = "board") {
     ({ lacks: (await call("status")).lacks, patients: await call("${list}") }))`);
   return { shown: shown(patients), count: patients.length, lacks };
 }
+
+/**
+ * Waits until an app has checked its charts against a list that the server made after this call, and lacks nothing.
+ * A record on the screen does not show that: the app may have yet to fetch the rest of its chart.
+ * @param {Phone} phone
+ */
+export async function checkedWithServer(phone) {
+  const called = Date.now();
+  await eventually(async () => {
+    /** @type {{ as_of: number, lacks?: string }} */
+    const status = await phone.page.evaluate(`import("/app/engine.js").then(({ call }) => call("status"))`);
+    assert.ok(status.as_of > called && !status.lacks, JSON.stringify(status));
+  });
+}
