@@ -291,3 +291,5 @@ A destroyed phone now owes its unbroken run of copied or safe writes, while its 
 In the second, no phone had settled by the lead-in. That is so with 0.6.0 too, on those cores.
 
 The fleet became a program of its own at the same time, because no site needs it.
+
+[Power cuts and 2,000 phones](separate-machines-0.7.0.md) has the runs of 0.7.0 across machines.

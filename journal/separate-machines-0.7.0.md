@@ -74,7 +74,7 @@ A phone that has one hub also forgets which others failed. So it would dial the 
 My first version would have cut the live view into islands, since hubs pass records on only to hubs that they are linked to. Phones on the server's list therefore keep the site's ranking, and all meet at its best two.
 Only a unit test checks that, because a fleet has no apps. A site of up to 512 phones, or of under six wards, ranks as before. So a large site with few or very uneven wards can still meet the waves.
 
-| `hubs-2000`, on the same machines and seed | f2b252dc | With groups |
+| `hubs-2000`, on the same machines and seed | f2b252dc | The same, with groups (3d5ca0e8) |
 | --- | --- | --- |
 | Seconds until a write is copied: median, p90, p99, worst | 0.2, 37.3, 84.8, 91.4 | 0.2, 0.3, 0.4, 1.3 |
 | Members of the hubs in use | 550, 550, 520, 380 | 450, 390, 390, 390, 380 |
@@ -83,3 +83,33 @@ Only a unit test checks that, because a fleet has no apps. A site of up to 512 p
 
 In both, almost no phone had finished its first sync by the lead-in, so those rebuild times say little. Second hubs begin to be dialled after 100 s, as intended at this size.
 Links between phones take no airtime in a fleet, so 2,000 handshakes on real radios will take longer.
+
+### The rebuild
+
+The plan `ten-times` plays the drill's scenario unchanged, with its ten emulated channels, and all 20 minutes of its outage in real time. The server had four cores of its machine's eight.
+Every phone had settled by the lead-in, and no machine lagged by more than 0.5 s. The two runs had different machines.
+
+| `ten-times` | f2b252dc | The same, with groups | [The drill](ten-times-judged.md#where-it-stands), on an earlier build |
+| --- | --- | --- | --- |
+| Seconds until a write is copied: median, p99 | 0.2, 52.3 | 0.2, 0.3 | |
+| Rebuild, s | 52.3 | 48.5 | 40.8 |
+| Server's CPU by then, s | 185 | 166 | 139 |
+| Until it stopped saying `rebuilding`, s | 78 | 71 | |
+| Peak memory, MiB | 855 | 845 | 1,043 |
+| Writes in the surviving records, all matched by digest | 13,188,344 | 12,528,566 | |
+
+**It was not as fast as the drill's figure, and it misses the target of 30 s.** The fleet's measure is also the kinder one: it ends when the backlog is stamped, not safe.
+The server used 3.4 to 3.5 cores in all three, so the time follows its CPU. That gap is within what processors differ by. I did not run the drill on the same machines, whose disks were too small for all the phones.
+So phones that are short of CPU were not what held the drill back. The backlog took the first 25 to 30 s, and the server went on saying `rebuilding` for over 20 s after it had every event. I did not find out why.
+
+**The second run lost a machine by accident**, about 15 minutes into the outage, with 100 phones. Others' writes went on being copied as promptly. The server ended `caught-up`, with no gap and those 100 unheard.
+It had 642,105 of their writes, where their share of the history before the outage is about 618,000. Their own record went with them, so nothing could check that every copied one came back.
+
+In that run the slowest copy took 1.7 s. One write, due in the outage's first tenth of a second, was never called copied, and so shows as a wait of 1,200 s. It is in the export.
+The dying server had probably made it safe, but the record cannot show that. Another 95 were made in the outage's last moments, and were still waiting when it ended.
+
+Not tried: the loss of a hub or open apps at this size, mDNS, browsers, or a core for each phone. Twenty-five shared each.
+
+## Cost
+
+A took 4 core-hours, and B took 144.
