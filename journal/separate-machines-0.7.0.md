@@ -99,8 +99,8 @@ Every phone had settled by the lead-in, and no machine lagged by more than 0.5 s
 | Writes in the surviving records, all matched by digest | 13,188,344 | 12,528,566 | |
 
 **It was not as fast as the drill's figure, and it misses the target of 30 s.** The fleet's measure is also the kinder one: it ends when the backlog is stamped, not safe.
-The server used 3.4 to 3.5 cores in all three, so the time follows its CPU. That gap is within what processors differ by. I did not run the drill on the same machines, whose disks were too small for all the phones.
-So phones that are short of CPU were not what held the drill back. The backlog took the first 25 to 30 s, and the server went on saying `rebuilding` for over 20 s after it had every event. I did not find out why.
+The server used 3.4 to 3.5 cores in all three, so the time follows its CPU. That gap is within what processors differ by. I did not run the drill on the same machines, whose disks looked too small for all the phones.
+Giving the phones CPU to spare showed no gain. The backlog took the first 25 to 30 s, and the server went on saying `rebuilding` for over 20 s after it had every event. I did not find out why.
 
 **The second run lost a machine by accident**, about 15 minutes into the outage, with 100 phones. Others' writes went on being copied as promptly. The server ended `caught-up`, with no gap and those 100 unheard.
 It had 642,105 of their writes, where their share of the history before the outage is about 618,000. Their own record went with them, so nothing could check that every copied one came back.
