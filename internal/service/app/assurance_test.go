@@ -42,7 +42,7 @@ func TestAChartIsNotAsOfAServerThatLackedEarlierRecords(t *testing.T) {
 			s.stop()
 			for range 2 { // the second time after a restart
 				nurse.use(time.Minute, onScreen)
-				asOf, lacks := ask[Status](nurse, "status", "null").AsOf, english.Of(nurse.chart(Query{Key: "P-1"}).Lacks)
+				asOf, lacks := ask[Status](nurse, "status", "null").AsOf, english.Of(nurse.lockedChart(Query{Key: "P-1"}).Lacks)
 				if c.standing == rebuilding && (asOf == 0 || asOf > saved.UnixMilli()) {
 					t.Errorf("the charts are as of %v, and lack an allergy of %v: %s", time.UnixMilli(asOf), saved, lacks)
 				}
@@ -64,9 +64,9 @@ func TestAChartsDoubtDoesNotOutlastTheSites(t *testing.T) {
 		nurse := s.enrol("nurse", "A")
 		s.write(patient("P-1"), "register", `{"ward":"A"}`)
 		look := func() Chart {
-			nurse.chart(Query{Key: "P-1"})
+			nurse.lockedChart(Query{Key: "P-1"})
 			nurse.use(listHolds, onScreen)
-			return nurse.chart(Query{Key: "P-1"})
+			return nurse.lockedChart(Query{Key: "P-1"})
 		}
 		nurse.use(listHolds, onScreen)
 		if chart := look(); !chart.Complete {

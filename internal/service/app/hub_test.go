@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/clinic/topics"
@@ -68,7 +69,8 @@ func (h *testHubs) dial(ctx context.Context, url string) (transport.Link, error)
 func useAll(d time.Duration, apps ...offline) {
 	var using sync.WaitGroup
 	for _, a := range apps {
-		using.Go(func() { a.use(d, onScreen) })
+		using.Go(func() { a.keepWorking(d, onScreen) })
 	}
 	using.Wait()
+	synctest.Wait()
 }

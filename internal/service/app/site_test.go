@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -234,8 +235,14 @@ func (s *testSite) truth() clinic.Site {
 
 const onScreen = `{"visible":true}`
 
-// use keeps the app working for a while, as its page does.
+// use is keepWorking for a test that then looks inside the app, so it waits for any timer that fired at the last moment.
 func (a offline) use(d time.Duration, occasion string) {
+	a.keepWorking(d, occasion)
+	synctest.Wait()
+}
+
+// keepWorking keeps the app working for a while, as its page does.
+func (a offline) keepWorking(d time.Duration, occasion string) {
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		if ask[Status](a, "work", occasion).Busy {
 			time.Sleep(time.Millisecond)
@@ -243,4 +250,11 @@ func (a offline) use(d time.Duration, occasion string) {
 			time.Sleep(250 * time.Millisecond)
 		}
 	}
+}
+
+// lockedChart opens a chart without the trip through JSON. It takes the lock, since the server's answer may come at once.
+func (a offline) lockedChart(q Query) Chart {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.chart(q)
 }

@@ -51,7 +51,7 @@ func TestWithNoServerAndNoPagesTheWardIsRightAndOthersCanBeTakenOver(t *testing.
 				return asJSON([]any{p.Identity, p.Allergies, p.Triage, open})
 			}
 			for key, whole := range want.patients {
-				chart := a.chart(Query{Key: key})
+				chart := a.lockedChart(Query{Key: key})
 				whole.Doubt(record.Doubt{Offline: true})
 				if whole.InCare() && (needs(&chart.Patient) != needs(whole) || strings.Contains(english.Of(chart.Lacks), "may lack allergies")) {
 					t.Errorf("seed %d: %s says %q, and has\n%s\nwant\n%s", seed, key, english.Of(chart.Lacks), needs(&chart.Patient), needs(whole))
@@ -108,7 +108,7 @@ func TestAWriteOnASummaryClaimsNothingThatWasLeftOut(t *testing.T) {
 		a := h.withoutPages("A", 0)
 		leftOut := 0
 		for key, whole := range h.view("A").patients {
-			shown := a.chart(Query{Key: key, Lines: 1 << 20}).Timeline
+			shown := a.lockedChart(Query{Key: key, Lines: 1 << 20}).Timeline
 			a.write(key, "drug_dose", `"body":{"drug":"morphine"}`)
 			outbox := a.outbox()
 			seen := outbox[len(outbox)-1].Event.Seen
