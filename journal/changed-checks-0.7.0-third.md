@@ -19,7 +19,7 @@ I ran the 32 old tests of stays against today's fold. Eleven pass unchanged, and
 whether the whole fold has the patient on a board. The old ones also ask the brief fold and another ward's phone, and count stays and alerts, so I put those twelve back.
 
 In six of the other twenty, an order that 0.6.0 called due is no longer due. That would be dangerous if it had simply left the board. I counted the orders that are `unknown` too,
-and every one is there, with an alert. The thirteenth restored test holds that for 18 stories. The remaining differences are those that the first reading lists.
+and every one is there. The thirteenth restored test holds that for 18 stories. The remaining differences are those that the first reading lists.
 
 ## The drill, since 71b4fec6
 
