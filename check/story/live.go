@@ -38,7 +38,7 @@ func (s *site) nursesShareAChart() {
 		// A phone passes on only its last 16 saved writes, which at this load is less than a sync period. An app that lacks
 		// an earlier one rightly doubts every dose, so the other phones rest until the apps have synced.
 		s.quiet()
-		time.Sleep(6 * time.Second)
+		time.Sleep(9 * time.Second) // an open app syncs every 4 s
 		s.beginOutage()
 		s.busy()
 		s.seeItDue(nurses)
