@@ -151,6 +151,10 @@ func (v *View) Advance(t Time) {
 	passed := max(t.Now-v.time.Now, 0)
 	const longestSleep = 30 * 24 * 3600 * 1000 // a clock that was years out must not overflow this one
 	if byWall := time.Duration(min(t.Wall-v.time.Wall, longestSleep)) * time.Millisecond; v.time.Wall != 0 && byWall > passed+time.Second {
+		// The wall clock may only have been set forward, and the peers' clocks have then not moved.
+		for _, p := range v.peers {
+			p.offset -= byWall - passed
+		}
 		passed = byWall
 	}
 	v.clock += passed
