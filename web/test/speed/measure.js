@@ -7,7 +7,7 @@
 import { open } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
-import { Site } from "../site.js";
+import { eventually, Site } from "../site.js";
 import { commandLinePhone, load } from "../ward.js";
 import { slow } from "./slow.js";
 import { caughtUp, measure, timeTap } from "./timing.js";
@@ -60,7 +60,14 @@ await caughtUp(phone);
 console.log(await page.locator("h2").first().innerText());
 await measure("open a chart", 20, async (run) => {
   await phone.press("Ward");
-  return timeTap(page.locator("button.row").nth(run % 8), ".heading");
+  const row = page.locator("button.row").nth(run);
+  // The board adds rows as it is scrolled.
+  await eventually(async () => {
+    if (await row.count()) return;
+    await page.locator("#screen").evaluate((screen) => screen.scrollTo(0, screen.scrollHeight));
+    throw new Error(`the board has no row ${run + 1}`);
+  });
+  return timeTap(row, ".heading");
 });
 await measure("write shown as local, on a quiet site", 40, () => timeWrite(phone));
 const traffic = setInterval(() => writer.write(`${live.splice(0, 6).join("\n")}\n`), 100);
