@@ -20,7 +20,9 @@ test("a revoked phone", async (t) => {
   for (const colour of ["blue", "green", "white"]) await enrol(colour);
   await red.record("Register", { Wristband: "P-1", Name: name });
   await eventually(() => assert.equal(site.events().length, 1));
-  assert.ok((await storedText(red.page)).includes(name));
+  // A saved record leaves the outbox, and its chart is stored only some seconds later.
+  await eventually(async () => assert.deepEqual(await red.states(), ["Saved"]));
+  await eventually(async () => assert.ok((await storedText(red.page)).includes(name)));
   const keys = await storedKeys(red.page);
 
   await t.test("had its records encrypted, under keys that were in the browser's files", () => {
