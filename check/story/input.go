@@ -54,6 +54,11 @@ func (s *site) backlogIsLong() {
 func (s *site) backlogIsHeavy() {
 	v := s.servers[0]
 	p := s.draw(1)[0]
+	// Large bodies are sure of only a tenth of the room. With the small budgets of earlier acts, the story's twelfth may not fit.
+	s.setBudget(s.phones, "64MB")
+	for _, each := range s.phones {
+		s.load(each)
+	}
 	s.crash(v)
 	for range 6 {
 		p.write("P-heavy", s.largeBody(bodyLimit), "")
