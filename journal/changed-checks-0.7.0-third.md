@@ -49,3 +49,26 @@ The radio and the older scenarios have not changed. No older gauge is kinder.
 | `bench/photo_backlog.py` replaces a script that demanded `local`. | As strict: the same phones, photos, 120 s and 1 GiB. |
 | A chart with a referred patient's wristband gets one task. | The design changed. The test counts that chart's records exactly, and a new one forbids any write on a patient who has left. |
 | `TestAnOutsideSplitDoubtsWhatWasStillOnAPhone` | Moved, with the same assertions. |
+
+## Changes made to take chance out of the tests
+
+These are the changes up to 6fe3909c. Four checks are looser:
+
+| Change | Verdict |
+| --- | --- |
+| The browser's test of a standby subtracts the last socket's wait from its 5 s. | **Looser**, by up to 5 s. Chromium draws that wait, so the old test could fail by chance. Only the native twin now shows "within 5 s" as a user feels it. |
+| The simulator ends a roaming phone's delay before it times the live view (N594). | **Looser.** A real site on such links misses the 2 s too, so promise 12 now states that limit. |
+| The test camera sees three frames, and saw one. | Slightly looser. A Go test still reads one fixed picture. |
+| `TestADrillLeavesTheKeptSiteAsItWas` has no live writes in its rebuild, and leaves out the harmed phone's. | Slightly looser there. It now compares the other writes one by one, and its check of the files is the same. |
+
+| Change | Verdict |
+| --- | --- |
+| In `check`'s act on the doors, the client waits 60 s, and live passes take turns. | As strict. No promise gives those times, and a server may turn away a crowd of exports. Ended passes still come in a crowd. |
+| `TestEveryLineIsWrittenAndAccountedFor` allows a fourth event. | Sound. It does so only if the server started after that write was due. |
+| `awaitHeard`, `awaitAnyTwoOf` and `checkedWithServer` | Sound. Each waits for the condition that its promise states, and the assertions are the same. |
+| The browser's test of the live view waits for the allergy before it opens the form. | Sound. `TestADoseFormAsksTheHubBeforeItWarns` covers a form that is opened sooner. |
+| Two tests switch off the other phones while one writes. | Sound. They need a write with one copy. |
+| Reads of a state that comes later became waits for the same value, in afterfire, headquarters and erasing. | Sound. |
+| `losses.test.js`, `Phone.press`, the anchored "Connected", and `power-cuts.sh` with no kit at a restart | Stricter. |
+| Following `next`, cloning a disk before reading it, `backUp`, ports, the zone, whole-word matches, and holding the app's lock | No assertion is weaker. |
+| The roster remembers the last good certificate. | Sound. It compares the whole certificate, and remembers only one that passed. |
