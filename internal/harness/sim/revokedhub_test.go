@@ -1,0 +1,27 @@
+package sim_test
+
+import (
+	"errors"
+	"testing"
+
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/harness/sim"
+	"lifeboat/internal/harness/sim/check"
+)
+
+// Phone 1 restarts, and so misses the revocation of phone 6. With this seed, that is the only hub that it dials.
+const revokedHubStory = `site seed=3500073 phones=10 wards=3 patients=3 page=16 custody=on sync=1m latency=20ms fsync=10ms work=0s spellings=2 part=3000 page=32 native=all powered=0
+retention 1 budget=0 scope=touched max_age=5s
+operator_revokes 6
+wait 130ms
+server_dies A disk=unsynced_lost
+views_settle
+`
+
+func TestAPhoneWhoseOnlyHubIsRevokedFindsTheOthers(t *testing.T) {
+	_, err := sim.Play(revokedHubStory, nil)
+	if err != nil && !errors.Is(err, check.ErrWaited) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "N597", err == nil, "%v", err)
+}
