@@ -16,3 +16,4 @@ It now does, once there is no history left to fetch: `TestASlowPhonesSnapshotIsT
 The last test passed over 1,000 times under load, so repeating it taught nothing. Reading ruled out a slow phone: a lone phone is its own measure of speed.
 Pauses of up to 80 ms in the suspected places then failed it in 3 of 202 runs, each straight after such a deletion. With the change it passed 300 of 300 with those pauses.
 [The wider search](../go-tests-and-chance.md) found more.
+[The same search of the browser tests](../browser-tests-and-chance.md) found five wrong assumptions and one real fault. There too, pauses showed the fault that repeating did not.
