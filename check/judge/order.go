@@ -73,8 +73,12 @@ func judgeFirstStamps(h *history, v *Verdict) {
 }
 
 func judgeOrder(h *history, v *Verdict) {
+	var final map[string]int
+	if finals := h.finals(); len(finals) > 0 {
+		final = finals[0].places()
+	}
 	for _, s := range h.from(record.Export, record.Chart) {
-		judgePositionOrder(s, v)
+		judgePositionOrder(s, v, final)
 		judgeAuthorOrder(h, v, authorOrder, s)
 	}
 }
@@ -94,15 +98,18 @@ func judgeAuthorOrder(h *history, v *Verdict, claim Claim, s view) {
 }
 
 // judgePositionOrder allows an event to be early only if it is just before another of its phone.
-// A chart may not show that other event, so only exports are held to this.
-func judgePositionOrder(s view, v *Verdict) {
+// A chart may not show that other event, so only exports are held to this. An incomplete export may have only that event's
+// index. It must then list the two events as the final history does, which is itself held to the rule.
+func judgePositionOrder(s view, v *Verdict, final map[string]int) {
 	if s.Source != record.Export || len(s.Lines) == 0 {
 		return
 	}
 	next := s.Lines[len(s.Lines)-1] // the nearest later line that is in its place
 	for _, line := range slices.Backward(s.Lines) {
 		early := next.Position.Before(line.Position)
-		v.hold(positionOrder, !early || phoneOf(line) == phoneOf(next), "%v is listed before %v", &line.Position, &next.Position)
+		place, lasted := final[line.ID]
+		asAtTheEnd := !s.settled() && lasted && place < final[next.ID]
+		v.hold(positionOrder, !early || phoneOf(line) == phoneOf(next) || asAtTheEnd, "%v is listed before %v", &line.Position, &next.Position)
 		if !early {
 			next = line
 		}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"testing"
 
 	"lifeboat/check/record"
@@ -45,6 +46,25 @@ func TestAnAPIWriteIsHeldToAFirstStampThatHasSurvived(t *testing.T) {
 		v := &Verdict{Claims: map[Claim]*Tally{}}
 		if judgeFirstStamps(h, v); (len(v.Broken()) > 0) != c.broken {
 			t.Errorf("%s: %v", c.name, v.Broken())
+		}
+	}
+}
+
+func TestAnEventMayBeEarlyBeforeAHoleOnlyAsItIsAtTheEnd(t *testing.T) {
+	for _, c := range []struct {
+		state                string
+		earlyAtEnd, rightful bool
+	}{{record.Rebuilding, true, true}, {record.Rebuilding, false, false}, {record.CaughtUp, true, false}} {
+		d := newDay()
+		d.export.State = c.state
+		d.export.Lines[0].Position.Term++ // its first stamp is lost, so it belongs just before its phone's next event
+		d.ending.Lines[0].Position.Term++
+		drop(d.export, 1) // whose body has yet to come
+		if !c.earlyAtEnd {
+			d.ending.Lines = append(d.ending.Lines[1:], d.ending.Lines[0])
+		}
+		if broken := d.judge().Broken(); slices.Contains(broken, positionOrder) == c.rightful {
+			t.Errorf("%+v broke %v", c, broken)
 		}
 	}
 }
