@@ -40,6 +40,7 @@ The 2 s of promise 12, the order of copied writes and the list of unheard author
 - **A restored app called a dose due that it had given** ([N602](bugs/N602.md)). A hub had the dose, and the app passed over every post with its own phone's number. It is fixed, and the act now passes.
 - **A gap with every phone heard, and none lost.** On fc38dbd3, from 0.6.0 with seed 222484, a server was destroyed about a second into its term. Its last position but one stayed missing, with no index.
   No client had been told that position, and no promised write was absent at the end. Only a write-off made the site whole.
+  It is probably N592, whose fix that build lacked. It did not come back in three later runs, but nobody has repeated it on either build, so that is not confirmed.
 
 ## Faults of the check, and my wrong guesses
 
@@ -50,6 +51,8 @@ The 2 s of promise 12, the order of copied writes and the list of unheard author
 - I took apps that never called a dose due after a restart for a fault. My client had told them that a form was open, so they rightly put off saving their charts. That mistake also hid N602.
 - Once an app doubted a dose for a whole outage, and named four running phones as unheard. A phone passes on its last 16 saved writes, which at this load is less than an app's sync period, so that is probably the stated limit.
   The other phones now rest before those outages. So the live view is no longer checked through a server's death under full load.
+- One export in mid-rebuild seemed to list 19 events too early. They had lost their first stamps, and so stood just before their phone's next event, which that export did not yet show. The final history has it there.
+  An incomplete export may now list an event early if the final history does too. I changed that judge after the failure, and judged the same record again without playing it again.
 - The outside system at first wrote to the trials' servers, whose histories are thrown away.
 
 ## Failure at peak
@@ -67,3 +70,8 @@ The script does not know the state `copied`, and fails on it as soon as a server
 | 535227ad | Wards | 13 | 31,449 | Failed: the dose that stayed in doubt |
 | 17aae483 | Wards | 330876 | 26,015 | Passed |
 | 17aae483 | Wards | 412365 | 26,772 | Passed |
+| 17aae483 | Main | 330876 | 146,146 | Failed as run: the 19 early events. The same record passes the mended judge. |
+| 17aae483 | Main | 412365 | 140,885 | Passed |
+| 17aae483 | Main, from 0.6.0 | 504398 | 174,697 | Passed |
+
+Those last runs did not have the larger budgets, so that act has only been run alone with them. The site with wards is never upgraded from an earlier release.
