@@ -72,3 +72,8 @@ These are the changes up to 6fe3909c. Four checks are looser:
 | `losses.test.js`, `Phone.press`, the anchored "Connected", and `power-cuts.sh` with no kit at a restart | Stricter. |
 | Following `next`, cloning a disk before reading it, `backUp`, ports, the zone, whole-word matches, and holding the app's lock | No assertion is weaker. |
 | The roster remembers the last good certificate. | Sound. It compares the whole certificate, and remembers only one that passed. |
+
+## A script that races with its own set-up
+
+`overlapping-pages-stop-shares` gave no verdict on the released build. It counts the phones' shares after it restarts the server, and then waits for more, so it waits for ever if they have already come.
+Its set-up stalled in 4 of 15 runs, and in 8 of 15 on a132aad1. Every phone had its shares each time. A copy that counts before the restart passed, with and without its control. That copy is not kept here.
