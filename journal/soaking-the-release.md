@@ -8,7 +8,7 @@ The aim was 100,000 fresh schedules on the released engine, in the idle time of 
 | --- | --- | --- | --- |
 | Four earlier builds | 3200000 | 20,834 | 7: N590, N592, N593 twice, N594, N595, and seed 3251702, which looked like N593 and passed after that fix |
 | c6c154b8 and 7ce38d7f, which have one engine | 3350000, 3400000 | 19,640 | 1: N596 |
-| 17aae483, the released engine | 3500000 | 36,700 | 4: N597, N598 and N599, which are open, and seed 3535903 |
+| 17aae483, the released engine | 3500000 | 36,800 | 4: N597, N598 and N599, which are open, and seed 3535903 |
 
 Seed 3535903 is the judge's fault, and is not mended. `copies_settle` demands that every write is copied while there is no server, and looks for a server only before it begins to wait.
 A standby took over a second later, so phones rightly stopped copying. Custody was off, so the writes stayed in the outbox. `views_settle` already looks again at each turn of its own wait.
