@@ -57,7 +57,7 @@ async function staysAheadOfAnOldServer(site, phone) {
   await phone.sees("Send records as a file"); // which 0.3.0 lacks
 }
 
-for (const release of ["0.3.0", "0.4.0", "0.5.0", "0.6.0"]) {
+for (const release of ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]) {
   test(`the app of ${release} updates itself, loses nothing, and does not go back`, async (t) => {
     const { site, phone } = await foundWith(t, program(release));
     await site.destroy();

@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the protocol's version.
-const Version = 5
+const Version = 6
 
 // Limits on what a peer may send.
 const (
