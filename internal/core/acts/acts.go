@@ -27,7 +27,6 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // A Desk checks an operator's requests. Apart from Retirements, it changes nothing itself.
@@ -104,9 +103,6 @@ func (d *Desk) WriteOffGap(gap event.Spans, off bool) (*roster.Change, error) {
 	gap = gap.Minus(d.history.Ledger.Held(gap))
 	if len(gap)+len(unsent) == 0 {
 		return nil, errors.New("nothing is missing at those positions")
-	}
-	if !d.terms.HasRoom(len(gap.Append(nil)) + len(pack.Encode(unsent))) {
-		return nil, errors.New("those gaps are in too many pieces to record; write off one range at a time, and restart the server when that is refused too")
 	}
 	return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap}, Unsent: unsent}, nil
 }

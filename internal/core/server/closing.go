@@ -29,8 +29,5 @@ func (s *Server) CloseMission(archived event.Spans) error {
 	if n := s.Unarchived(archived); n > 0 {
 		return fmt.Errorf("records have come in since that archive was made (%d); make it again", n)
 	}
-	if !s.terms.HasRoom(len(archived.Append(nil))) {
-		return errors.New("the roster has no room for that archive's list of entries; restart the server, and check it again")
-	}
 	return s.announce(roster.Change{Close: &roster.Closing{Archived: archived}})
 }

@@ -51,12 +51,9 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 			return err
 		}
 	}
-	if !s.terms.HasRoom(0) {
-		s.openTerm()
-	}
 	enrolment := s.members.slips.Use(join, early)
 	enrolment.Joined = s.clock.Present()
-	return s.terms.Record(enrolment)
+	return s.record(enrolment)
 }
 
 // awaitWitnesses sends phones an enrolment, and returns nil once it needs no more of them.

@@ -6,7 +6,6 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // salvage goes on with the runs that a server's revocation excludes, or that a retiring phone has and nobody can verify.
@@ -36,11 +35,9 @@ func (s *Server) salvage() {
 func (s *Server) settleSalvaged() {
 	unsafe := func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.roster.Archived())) }
 	if salvaged := s.rebuild.salvager.TakeSalvaged(unsafe); len(salvaged) > 0 {
-		s.makeRoom(len(salvaged.Append(nil)))
 		_ = s.announce(roster.Change{Salvaged: salvaged}) // the term is open, so it cannot fail
 	}
 	if trace := s.rebuild.salvager.TakeUntraced(); trace != nil && !s.roster.Closed() && !s.working() {
-		s.makeRoom(len(pack.Record(trace)))
 		_ = s.announce(roster.Change{Trace: trace}) // the term is open, so it cannot fail
 	}
 	for _, release := range s.rebuild.salvager.Releases(unsafe, s.safeWriteOffs().Union(s.safeTraces())) {
@@ -81,7 +78,6 @@ func (s *Server) vouch() {
 		return
 	}
 	if vouchings := s.rebuild.voucher.Vouchings(); len(vouchings) > 0 {
-		s.makeRoom(len(pack.Record(vouchings)))
 		_ = s.announce(roster.Change{Vouch: vouchings}) // the term is open, so it cannot fail
 	}
 }
@@ -92,7 +88,6 @@ func (s *Server) refuteForgery() {
 		return
 	}
 	if at, found := s.rebuild.voucher.Forgery(); found {
-		s.makeRoom(0)
 		_ = s.announce(roster.Change{Forgery: event.Spans{at.Span()}})
 	}
 }

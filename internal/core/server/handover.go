@@ -26,7 +26,7 @@ var ErrExcluded = errors.New("a server's revocation excludes it")
 func (s *Server) publishHandoverKey() {
 	if keys := s.cfg.HandoverKeys; len(keys) > 0 && s.roster.Setting(roster.SettingHandoverKey) == "" {
 		key := roster.Setting{Name: roster.SettingHandoverKey, Value: hex.EncodeToString(keys[len(keys)-1].PublicKey().Bytes()), Default: true}
-		_ = s.terms.Record(roster.Change{Set: &key}) // the term is open, so it cannot fail
+		_ = s.record(roster.Change{Set: &key}) // the term is open, so it cannot fail
 	}
 }
 

@@ -156,8 +156,9 @@ func (s *Server) welcome(c *session) {
 	if s.terms.Open() != 0 && !m.Revoked {
 		s.dealKeys(c)
 		m.Term = s.terms.Open()
-		m.Pieces = wire.Fitting(s.roster.Beyond(c.RosterSent))
-		c.RosterSent = s.roster.Vector()
+		lacked := s.roster.Beyond(c.RosterSent)
+		m.Pieces = wire.Fitting(lacked)
+		c.RosterSent = s.roster.Vector().Minus(roster.RecordsOf(lacked[len(m.Pieces):]))
 	}
 	s.send(c, m)
 }
@@ -165,7 +166,9 @@ func (s *Server) welcome(c *session) {
 // shareRoster sends a session the records that it lacks.
 func (s *Server) shareRoster(c *session) {
 	if vector := s.roster.Vector(); c.Fenced && !slices.Equal(vector, c.RosterSent) {
-		s.send(c, &wire.Roster{Pieces: s.roster.Beyond(c.RosterSent)})
+		for _, m := range wire.Rosters(s.roster.Beyond(c.RosterSent)) {
+			s.send(c, m)
+		}
 		c.RosterSent = vector
 	}
 }

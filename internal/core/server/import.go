@@ -2,12 +2,10 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // Import stamps an event of a former site under its own id, and has it copied to phones. An event that is
@@ -53,11 +51,8 @@ func (s *Server) ImportWards(wards []roster.Assignment) error {
 		ward, imported := s.roster.FormerWards()[a.Line]
 		return s.roster.Author(a.Line).Line != 0 || imported && (ward != "" || a.Ward == "")
 	})
-	switch {
-	case len(wards) == 0:
+	if len(wards) == 0 {
 		return nil
-	case !s.terms.HasRoom(len(pack.Record(wards))):
-		return fmt.Errorf("the roster has no room for the wards of %d more phones", len(wards))
 	}
 	return s.announce(roster.Change{Former: wards})
 }
@@ -71,7 +66,6 @@ func (s *Server) ImportCopied(phones []event.PhoneID) error {
 	if len(phones) == 0 {
 		return nil
 	}
-	s.makeRoom(len(pack.Record(phones)))
 	return s.announce(roster.Change{FormerCopied: phones})
 }
 
@@ -81,7 +75,6 @@ func (s *Server) ImportFlags(ids []event.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	s.makeRoom(len(pack.Record(ids)))
 	return s.announce(roster.Change{Flagged: ids})
 }
 
@@ -91,7 +84,6 @@ func (s *Server) ImportAccepted(ids []event.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	s.makeRoom(len(pack.Record(ids)))
 	return s.announce(roster.Change{Review: &roster.Review{Events: ids, Accepted: true}})
 }
 
@@ -113,7 +105,6 @@ func (s *Server) RecordImport(record roster.Import) error {
 		return ErrNotStamping
 	}
 	record.Start = s.ledger.Next()
-	s.makeRoom(len(pack.Record(record)))
 	return s.announce(roster.Change{Import: &record})
 }
 

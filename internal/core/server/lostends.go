@@ -18,7 +18,6 @@ func (s *Server) recordLostEnds() {
 
 func (s *Server) announceLostEnds() {
 	if ends := s.history.LostEnds(); len(ends) > 0 {
-		s.makeRoom(len(ends.Append(nil)))
 		_ = s.announce(roster.Change{Reached: ends}) // it fails only if no term is open, and is tried again
 	}
 }

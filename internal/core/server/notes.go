@@ -11,7 +11,6 @@ import (
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
 )
 
@@ -27,7 +26,7 @@ func (s *Server) recordNoteKey(key roster.NoteKey) error {
 	if slices.ContainsFunc(s.roster.NoteKeys(), same) {
 		return nil
 	}
-	return s.terms.Record(roster.Change{NoteKeys: []roster.NoteKey{key}})
+	return s.record(roster.Change{NoteKeys: []roster.NoteKey{key}})
 }
 
 // encryptNote encrypts an outside write with the site's newest key. If the history already has that write under an earlier
@@ -50,7 +49,6 @@ func (s *Server) encryptNote(idempotencyKey string, w event.Write) (event.Write,
 // every phone which is sent the note has its key. A key that does not fit is ignored.
 func (s *Server) ImportNoteKey(e *event.Event, key trust.SharedKey) error {
 	if note, err := restricted.OpenWith(e, key); err == nil {
-		s.makeRoom(len(pack.Encode(note.Key)))
 		return s.recordNoteKey(note.Key)
 	}
 	return nil

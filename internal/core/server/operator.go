@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"lifeboat/internal/core/terms"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // Revoke shuts some phones out for good. They may still hand over sealed history, and their writes are held for review.
@@ -31,7 +31,7 @@ func (s *Server) Revoke(names ...string) error {
 	}
 	defer s.spreadRoster() // once, so that each remaining phone is sent one message and not one for each revocation
 	for _, phone := range phones {
-		if err := s.terms.Record(s.revocationOf(phone)); err != nil {
+		if err := s.record(s.revocationOf(phone)); err != nil {
 			return err
 		}
 	}
@@ -62,15 +62,7 @@ func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	if m, _ := s.roster.Member(phone); !m.Revoked { // a held revocation has shut it out already
 		change.Written = s.writtenBy(phone)
 	}
-	s.makeRoom(len(pack.Encode(change)))
 	return change
-}
-
-// makeRoom goes on in a new term, if the open one's log cannot take so many more bytes.
-func (s *Server) makeRoom(bytes int) {
-	if s.terms.Open() != 0 && !s.terms.HasRoom(bytes) {
-		s.openTerm()
-	}
 }
 
 // act announces the change that the desk has made of a request, if there is one.
@@ -94,13 +86,16 @@ func (s *Server) WriteOffPhone(name string, off bool) error {
 // WriteOffGap stops some missing positions holding the site in the gaps state, or undoes that. They stay listed,
 // and are still fetched if a holder turns up.
 func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
-	return s.act(s.members.desk.WriteOffGap(gap, off))
+	err := s.act(s.members.desk.WriteOffGap(gap, off))
+	if errors.Is(err, terms.ErrTooLarge) {
+		return fmt.Errorf("%w; write off one range at a time", err)
+	}
+	return err
 }
 
 // endWriteOffs records which written-off positions are back, and safe.
 func (s *Server) endWriteOffs() {
 	if found := s.members.found.Take(s.now.Mono, s.history, s.Unsafe); len(found) > 0 {
-		s.makeRoom(len(found.Append(nil)))
 		_ = s.announce(roster.Change{Found: found}) // the term is open, so it cannot fail
 	}
 }

@@ -22,7 +22,6 @@ func (s *Server) RejectEvents(ids []event.ID) error {
 		}
 	}
 	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), s.roster.Rejected), review.MaxListed) {
-		s.makeRoom(0)
 		if err := s.announce(roster.Change{Reject: some}); err != nil {
 			return err
 		}

@@ -70,8 +70,7 @@ func (s *Server) onErased(c *session) {
 	s.members.clones.Erased(c.Client.Member.Line, boots)
 	s.members.clones.Save()
 	if h := c.Client; c.Fenced && h.Member.Retiring && !h.Member.Revoked {
-		s.Commit() // so that the revocation lists all that is stamped
-		s.makeRoom(len(s.history.Extent.Append(nil)))
+		s.Commit()                                                           // so that the revocation lists all that is stamped
 		_ = s.announce(s.members.desk.RetirementsEnd(h.Member.Phone, boots)) // the session is fenced, so the term is open
 	}
 }

@@ -26,7 +26,6 @@ func (s *Server) HeldActs() []HeldAct { return s.members.desk.Held() }
 
 // DismissActs is the operator's word that some held acts are not wanted.
 func (s *Server) DismissActs(ids []event.Position) error {
-	s.makeRoom(0)
 	return s.act(s.members.desk.Dismissal(ids))
 }
 
@@ -125,7 +124,6 @@ func (s *Server) AcceptEvents(ids []event.ID) error {
 		return err
 	}
 	for some := range slices.Chunk(ids, review.MaxListed) {
-		s.makeRoom(0)
 		if err := s.announce(roster.Change{Review: &roster.Review{Events: some, Accepted: true}}); err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // This file changes who may do what, and holds each phone to its role.
@@ -27,15 +26,13 @@ func (s *Server) ChangeRole(name string, role roster.Role) error {
 		s.Commit()
 		change.Written, change.Stamped = s.writtenBy(m.Phone), s.history.Extent
 	}
-	s.makeRoom(len(pack.Encode(change)))
 	return s.announce(change)
 }
 
 // ChangeCarers adds carers to the roster, replaces their PINs, or removes them.
 func (s *Server) ChangeCarers(carers []roster.Carer) error {
 	for some := range slices.Chunk(carers, carersInRecord) {
-		s.makeRoom(len(pack.Encode(some)))
-		if err := s.terms.Record(roster.Change{Carers: some}); err != nil {
+		if err := s.record(roster.Change{Carers: some}); err != nil {
 			return err
 		}
 	}

@@ -22,9 +22,6 @@ func (s *Server) noteServer(key trust.Key) {
 	if s.roster.KnowsServer(key) {
 		return
 	}
-	if !s.terms.HasRoom(0) {
-		s.openTerm()
-	}
 	_ = s.announce(roster.Change{Sighting: &roster.Sighting{Key: key, Time: s.clock.Present() / 1000}}) // the term is open, so it cannot fail
 }
 

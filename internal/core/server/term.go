@@ -13,7 +13,7 @@ import (
 // Package terms decides when a term opens and closes. This file does what follows from that in the other parts.
 
 func (s *Server) considerTerm() {
-	if s.cfg.Rehearsal == nil && s.terms.Due(s.cfg.New) {
+	if s.cfg.Rehearsal == nil && (s.terms.Due(s.cfg.New) || s.terms.LogIsLong()) {
 		s.openTerm()
 	}
 }
@@ -153,9 +153,19 @@ func (s *Server) rosterChanged() {
 	s.restateClones()
 }
 
+// record adds a change to the roster. Every record but a term's opening comes this way.
+func (s *Server) record(change roster.Change) error { return s.terms.Record(change, s.makeRoom) }
+
+// makeRoom goes on in a new term, if the open one's log cannot take so many more bytes.
+func (s *Server) makeRoom(bytes int) {
+	if s.terms.Open() != 0 && !s.terms.HasRoom(bytes) {
+		s.openTerm()
+	}
+}
+
 // announce records a change that every phone should have at once.
 func (s *Server) announce(change roster.Change) error {
-	if err := s.terms.Record(change); err != nil {
+	if err := s.record(change); err != nil {
 		return err
 	}
 	s.spreadRoster()

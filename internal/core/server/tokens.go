@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // mostDoubted is how many spans one record of the roster flags.
@@ -32,14 +31,12 @@ func (s *Server) recordSignIn(token event.Hash) error {
 	if in == nil {
 		return nil
 	}
-	s.makeRoom(len(pack.Record(in)))
 	return s.announce(roster.Change{SignIn: in})
 }
 
 // doubt flags some writes on the roster, which outlives this server. The term must be open.
 func (s *Server) doubt(writes event.Spans) {
 	for some := range slices.Chunk(writes, mostDoubted) {
-		s.makeRoom(len(some.Append(nil)))
 		_ = s.announce(roster.Change{Doubted: some})
 	}
 }
@@ -55,8 +52,7 @@ func (s *Server) recordToken(change roster.Change) error {
 		change.Stamped = s.history.Extent
 		change.Bounded = true
 	}
-	s.makeRoom(len(change.Stamped.Append(nil)))
-	if err := s.terms.Record(change); err != nil {
+	if err := s.record(change); err != nil {
 		return err
 	}
 	s.shareActs()

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 func TestWriteOffsCannotOutgrowAMessage(t *testing.T) {
@@ -22,14 +23,12 @@ func TestWriteOffsCannotOutgrowAMessage(t *testing.T) {
 	s.connect(s.phones[0])
 	s.run(5 * time.Second)
 
-	accepted := 0
-	for ; s.server.WriteOffGap(all, true) == nil; accepted++ {
-		if size := len(wire.Encode(&wire.Roster{Pieces: s.server.Roster().Beyond(nil)})); size > wire.MaxMessage {
-			t.Fatalf("after %d write-offs the roster is %d bytes, which no replacement could be sent", accepted, size)
-		}
+	for size := 0; size < 2*wire.MaxMessage; size = len(pack.Encode(s.server.Roster().Beyond(nil))) {
+		check(t, s.server.WriteOffGap(all, true))
 	}
-	if err := s.server.WriteOffGap(all, false); err != nil || accepted == 0 || len(s.server.Roster().WrittenOff()) > 0 {
-		t.Fatalf("undoing %d write-offs: %v", accepted, err)
+	expectSendable(t, s, s.server.Roster())
+	if err := s.server.WriteOffGap(all, false); err != nil || len(s.server.Roster().WrittenOff()) > 0 {
+		t.Fatalf("undoing the write-offs: %v", err)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -191,22 +190,4 @@ func (t *Terms) End() {
 	t.open = 0
 	t.first = 0
 	t.Durable = false
-}
-
-// Record adds a change to the open term's log in the roster.
-func (t *Terms) Record(change roster.Change) error {
-	if t.open == 0 {
-		return ErrNotStamping
-	}
-	return t.roster.Append(t.open, t.cfg.Identity.Secret, change)
-}
-
-// HasRoom reports whether the open term's log could take so many more bytes, and stay well within one message.
-// A replacement server could not be sent a longer one.
-func (t *Terms) HasRoom(bytes int) bool {
-	vector := t.roster.Vector()
-	for _, piece := range t.roster.Beyond(vector.Minus(vector.OfTerm(t.open))) {
-		bytes += piece.Size()
-	}
-	return bytes <= wire.MaxMessage/2
 }

@@ -17,6 +17,8 @@ import (
 // ErrForged is returned for a piece that no server of the site signed.
 var ErrForged = errors.New("the roster record is forged or damaged")
 
+var errEarlierMissing = errors.New("earlier roster records are missing")
+
 const (
 	keyPrefix = "t"
 	// countKey holds how many records have been stored. A piece that is missing from the middle of a log breaks its
@@ -33,39 +35,30 @@ type Piece struct {
 	Signature trust.Signature
 }
 
-// Size is the most bytes that the piece takes in a message.
-func (p Piece) Size() int {
-	const fields, header = 22 + len(p.Signature), 5
-	size := fields
-	for _, record := range p.Records {
-		size += header + len(record)
-	}
-	return size
-}
-
 type log struct {
-	server    trust.Key
-	kit       trust.Lineage // of the kit that made the server
-	records   [][]byte
-	head      event.Hash // head' = Link(head, SHA-256('R' ‖ record)), from the term's number
-	signature trust.Signature
+	server  trust.Key
+	kit     trust.Lineage // of the kit that made the server
+	records [][]byte
+	head    event.Hash  // head' = Link(head, SHA-256('R' ‖ record)), from the term's number
+	signed  []signedEnd // one for each piece that it came in
 }
 
 // A Roster is the logs that one server or phone holds, and what they add up to.
 type Roster struct {
-	store   store.Store
-	site    trust.Key
-	logs    map[event.Term]*log
-	terms   []event.Term // ascending
-	length  int          // records, in all the logs
-	checked *trust.Cert  // the last that was found to be the site's
-	torn    bool
-	trusted trust.Lineage // see TrustKit
+	store    store.Store
+	site     trust.Key
+	logs     map[event.Term]*log
+	terms    []event.Term // ascending
+	length   int          // records, in all the logs
+	checked  *trust.Cert  // the last that was found to be the site's
+	torn     bool
+	stranded []Piece       // stored after one that is damaged, in order
+	trusted  trust.Lineage // see TrustKit
 	state
 }
 
-// Load reads a roster from a store, trusting the store's checksums. What follows a damaged piece is left out,
-// to be fetched again.
+// Load reads a roster from a store, trusting the store's checksums. What follows a damaged piece is left out
+// until that has been fetched again.
 func Load(st store.Store, site trust.Key) *Roster {
 	r, _ := load(st, site, false)
 	return r
@@ -88,6 +81,9 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 		err := pack.Load(st, key, &p)
 		if err == nil {
 			_, err = r.extend(p, verify)
+		}
+		if errors.Is(err, errEarlierMissing) {
+			r.stranded = append(r.stranded, p)
 		}
 		if err != nil {
 			faults = append(faults, fmt.Errorf("roster of term %s: %w", p.Term, err))
@@ -114,8 +110,16 @@ func (r *Roster) Merge(pieces []Piece) error {
 		if err := r.add(p, true); err != nil {
 			return err
 		}
+		r.rejoin(p.Term)
 	}
 	return nil
+}
+
+// rejoin adds the stranded pieces that a term's log now reaches.
+func (r *Roster) rejoin(term event.Term) {
+	r.stranded = slices.DeleteFunc(r.stranded, func(p Piece) bool {
+		return p.Term == term && !errors.Is(r.add(p, true), errEarlierMissing)
+	})
 }
 
 // Append signs a change into the log of a term that this server opened, or is opening with it.
@@ -152,7 +156,7 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 	l := r.logOf(p.Term)
 	known := len(l.records) - int(p.Skip)
 	if known < 0 {
-		return 0, errors.New("earlier roster records are missing")
+		return 0, errEarlierMissing
 	}
 	if known >= len(p.Records) {
 		return 0, nil
@@ -173,7 +177,7 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 	l.records = append(l.records, fresh...)
 	r.length += len(fresh)
 	l.head = head
-	l.signature = p.Signature
+	l.signed = append(l.signed, signedEnd{records: len(l.records), bytes: l.bytes() + sizeOf(fresh), signature: p.Signature})
 	r.logs[p.Term] = l
 	if i, found := slices.BinarySearch(r.terms, p.Term); !found {
 		r.terms = slices.Insert(r.terms, i, p.Term)
@@ -224,16 +228,6 @@ func (r *Roster) Vector() Vector {
 		v[i] = event.Span{Term: term, From: 1, To: uint32(len(r.logs[term].records))}
 	}
 	return v
-}
-
-// Beyond is what this roster holds and one with the given vector lacks.
-func (r *Roster) Beyond(have Vector) []Piece {
-	var pieces []Piece
-	for _, s := range r.Vector().Minus(have.FromStart()) {
-		l := r.logs[s.Term]
-		pieces = append(pieces, Piece{Term: s.Term, Skip: s.From - 1, Records: l.records[s.From-1:], Signature: l.signature})
-	}
-	return pieces
 }
 
 // Highest is the highest term known, or zero. On a phone it is the fence.

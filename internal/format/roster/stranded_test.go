@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store/storetest"
 )
@@ -25,5 +24,7 @@ func TestRecordsAfterADamagedPieceCountOnceItIsFetchedAgain(t *testing.T) {
 	if afterRestart := roster.Load(st, s.key).Vector(); !slices.Equal(afterRestart, want) {
 		t.Fatalf("after a restart it has %v, not %v", afterRestart, want)
 	}
-	knownbug.Expect(t, "N598", slices.Equal(r.Vector(), want), "until a restart it has only %v of %v", r.Vector(), want)
+	if !slices.Equal(r.Vector(), want) {
+		t.Errorf("until a restart it has only %v of %v", r.Vector(), want)
+	}
 }
