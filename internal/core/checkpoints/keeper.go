@@ -27,7 +27,7 @@ import (
 // A Keeper is the checkpoints of one run of a server.
 type Keeper struct {
 	identity trust.Server
-	key      directory.Key // for the counts
+	key      func() directory.Key // for the counts
 	history  *history.History
 	store    *checkpoint.Store
 
@@ -53,7 +53,7 @@ func newEarlier(issue checkpoint.Issue) *earlier {
 
 // Open reads the checkpoints in a server's store. A new one is due at least once in each sync period.
 // Call Attach next.
-func Open(st store.Store, identity trust.Server, key directory.Key, syncPeriod time.Duration) *Keeper {
+func Open(st store.Store, identity trust.Server, key func() directory.Key, syncPeriod time.Duration) *Keeper {
 	k := &Keeper{identity: identity, key: key, store: checkpoint.Open(st), past: openPast(st)}
 	k.vouchers = map[checkpoint.Name][]event.PhoneID{}
 	k.period = syncPeriod

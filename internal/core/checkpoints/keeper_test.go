@@ -29,7 +29,7 @@ type bench struct {
 
 func newBench(t *testing.T) *bench {
 	b := &bench{Fixture: historytest.New(t, "amal", "bea", "chen")}
-	b.Keeper = checkpoints.Open(b.Store, b.Site.Identity.Server, directory.Key{}, period)
+	b.Keeper = checkpoints.Open(b.Store, b.Site.Identity.Server, func() directory.Key { return directory.Key{} }, period)
 	b.Attach(b.History)
 	for _, m := range b.Roster.Members() {
 		phone := &clients.Client{Member: m}

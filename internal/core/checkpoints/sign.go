@@ -148,7 +148,7 @@ func (k *Keeper) draft(site Site, covers event.Spans) *Draft {
 			Name: checkpoint.Name{Term: k.history.Term(), Serial: k.serial}, Time: labelTime(site.Time).Unix(),
 			Covers: covers, Events: k.history.Ledger.EventsIn(covers),
 		},
-		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity, key: k.key, tally: k.tally,
+		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity, key: k.key(), tally: k.tally,
 	}
 }
 

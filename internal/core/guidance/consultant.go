@@ -21,16 +21,10 @@ var ErrSnapshotDiffers = errors.New("a snapshot that charts were served from doe
 
 // A Consultant has the volumes and the snapshot that a rebuilding server has taken from phones.
 type Consultant struct {
-	history *history.History
-	offers  *Offers
-	relics  Relics
-	key     directory.Key
-	// first is the sections of the first snapshot that was taken. It is kept for as long as anything is missing, whoever signed it, since
-	// a later one has none of the lost registrations.
-	first      []directory.Part
-	firstGuide directory.Guide
-	snapshots  int // how many times sections have been taken
-	unpacking  int // how many answers are being decoded
+	history   *history.History
+	offers    *Offers
+	trove     *Trove
+	unpacking int // how many answers are being decoded
 	consulted
 }
 
@@ -50,15 +44,21 @@ type Survey struct {
 	Fetching bool // history is being fetched
 }
 
-// NewConsultant has taken nothing yet.
-func NewConsultant(h *history.History, offers *Offers, relics Relics, key directory.Key) *Consultant {
-	c := &Consultant{history: h, offers: offers, relics: relics, key: key, first: relics.read(directory.Kind.IsSection)}
-	c.firstGuide = directory.Guide{}.With(key.Unlock(c.first...))
+// NewConsultant starts from the snapshot that was taken before a restart, if there is one.
+func NewConsultant(h *history.History, offers *Offers, trove *Trove) *Consultant {
+	c := &Consultant{history: h, offers: offers, trove: trove}
+	c.reconsider()
 	return c
 }
 
-// FirstSnapshot is only for naming the patients who lack entries. It covers nothing if none has been taken.
-func (c *Consultant) FirstSnapshot() *directory.Snapshot { return c.firstGuide.Snapshot() }
+// reconsider goes over to a snapshot of the trove's, if one covers more of what is missing and its signer is not revoked.
+func (c *Consultant) reconsider() {
+	best := c.trove.best(func(s *taken) bool { return !s.guide.Revoked(c.history.Roster) })
+	if lacking := c.trove.lacking(); covered(lacking, best.guide) > covered(lacking, c.guide) {
+		c.guide = c.guide.Join(best.guide)
+		c.taken.Snapshot, c.taken.Sections = best.span, best.seen
+	}
+}
 
 // Guide is what has come.
 func (c *Consultant) Guide() directory.Guide {
@@ -70,6 +70,7 @@ func (c *Consultant) Guide() directory.Guide {
 func (c *Consultant) forgetRevoked() {
 	if c.guide.Revoked(c.history.Roster) {
 		c.consulted = consulted{}
+		c.reconsider()
 	}
 }
 
@@ -86,6 +87,9 @@ func (c *Consultant) Due(survey Survey) bool {
 func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (best *clients.Client, wanted directory.Holding) {
 	h := c.history
 	c.forgetRevoked()
+	if len(coming.Snapshot) == 0 && !c.Unpacking() {
+		c.reconsider()
+	}
 	have := c.taken.Plus(coming)
 	unlisted := h.Extent.Minus(h.Ledger.Known()).Minus(h.Runs.Holdings().Index).Minus(have.Volumes)
 	lacking := c.withoutEssentials()
@@ -157,7 +161,7 @@ func pagesUpTo(set event.Spans, last event.Span) (n float64) {
 
 // Unpacked is the result of Take's job.
 type Unpacked struct {
-	sections []directory.Part
+	sections []section
 	guide    directory.Guide
 }
 
@@ -178,9 +182,13 @@ func (c *Consultant) Take(from *clients.Client, parts []directory.Part) func() U
 		}
 	}
 	c.unpacking++
-	key := c.key
+	keys := c.trove.keys
 	return func() Unpacked {
-		return Unpacked{sections: sections, guide: directory.Guide{}.With(key.Unlock(slices.Concat(volumes, sections)...))}
+		result := Unpacked{sections: decode(keys, sections), guide: directory.Guide{}.With(volumes)}
+		for _, s := range result.sections {
+			result.guide = result.guide.Join(s.guide)
+		}
+		return result
 	}
 }
 
@@ -188,20 +196,7 @@ func (c *Consultant) Take(from *clients.Client, parts []directory.Part) func() U
 func (c *Consultant) Add(result Unpacked) {
 	c.unpacking--
 	c.guide = c.Guide().Join(result.guide)
-	if len(result.sections) == 0 {
-		return
-	}
-	c.snapshots++
-	if len(c.first) > 0 && !slices.Equal(c.first[0].Name.Span, result.sections[0].Name.Span) {
-		return
-	}
-	c.firstGuide = c.firstGuide.Join(result.guide)
-	for _, p := range result.sections {
-		if !slices.ContainsFunc(c.first, func(kept directory.Part) bool { return kept.Name.Kind == p.Name.Kind }) {
-			c.relics.keep(p)
-			c.first = append(c.first, p)
-		}
-	}
+	c.trove.keep(result.sections)
 }
 
 // Unpacking reports whether parts have come that are not in the guide yet.
@@ -233,8 +228,8 @@ type Compared struct {
 // Conclude is for when nothing is missing. Once the rebuild is over, it returns a job that compares the snapshot with the history.
 func (c *Consultant) Conclude(rebuilding func() bool) func() Compared {
 	c.asking = false
-	if len(c.first) > 0 && !rebuilding() {
-		c.dropFirst()
+	if len(c.trove.snapshots) > 0 && !rebuilding() {
+		c.trove.release()
 	}
 	snapshot := c.Guide().Snapshot()
 	if c.checked || len(snapshot.Covers) == 0 || rebuilding() {
@@ -250,14 +245,6 @@ func (c *Consultant) Conclude(rebuilding func() bool) func() Compared {
 		})
 		return Compared{Span: snapshot.Covers[0], Differs: differs}
 	}
-}
-
-func (c *Consultant) dropFirst() {
-	for _, p := range c.first {
-		c.relics.drop(p)
-	}
-	c.first = nil
-	c.firstGuide = directory.Guide{}
 }
 
 // Finish lets the directory go, once that job has ended.

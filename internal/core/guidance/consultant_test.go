@@ -6,11 +6,17 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/guidance"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/history/historytest"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/memstore"
 )
+
+func troveOf(h *history.History, st store.Store) *guidance.Trove {
+	return guidance.OpenTrove(h, guidance.RelicsIn(st), nil, func(event.Spans) event.Spans { return nil })
+}
 
 func TestEachSectionIsTakenOnceAndOutlivesARestart(t *testing.T) {
 	f := historytest.New(t, "amal")
@@ -39,7 +45,7 @@ func TestEachSectionIsTakenOnceAndOutlivesARestart(t *testing.T) {
 	addPhone(newest, 1, 2)
 
 	open := func() *guidance.Consultant {
-		return guidance.NewConsultant(f.History, offers, guidance.RelicsIn(f.Store), directory.Key{})
+		return guidance.NewConsultant(f.History, offers, troveOf(f.History, f.Store))
 	}
 	consultant := open()
 	var coming directory.Holding
@@ -61,7 +67,7 @@ func TestEachSectionIsTakenOnceAndOutlivesARestart(t *testing.T) {
 	if from, wanted := consultant.Seek(phones, directory.Holding{}); from != nil || consultant.Growing() {
 		t.Errorf("it still wants %v", wanted)
 	}
-	if kept := len(open().FirstSnapshot().Charts); kept != 3 {
+	if kept := len(open().Guide().Snapshot().Charts); kept != 3 {
 		t.Errorf("after a restart it has %d charts", kept)
 	}
 }
@@ -74,7 +80,7 @@ func TestASlowPhonesSnapshotIsTakenOnceNothingElseCanBe(t *testing.T) {
 	slow.Slowness = 10
 	offers := &guidance.Offers{}
 	offers.Heard(slow, directory.Holding{Snapshot: f.Extent, Sections: 1, Volumes: f.Extent})
-	consultant := guidance.NewConsultant(f.History, offers, guidance.RelicsIn(f.Store), directory.Key{})
+	consultant := guidance.NewConsultant(f.History, offers, troveOf(f.History, f.Store))
 	for _, fetching := range []bool{true, false} {
 		consultant.Due(guidance.Survey{Fetching: fetching})
 		if from, _ := consultant.Seek([]*clients.Client{slow}, directory.Holding{}); (from == nil) != fetching {

@@ -18,7 +18,7 @@ type Counter struct {
 	history *history.History
 	offers  *Offers
 	relics  Relics
-	key     directory.Key
+	keys    directory.Keys
 	tagOf   func(event.Entity) directory.Tag
 
 	counted   []*counted // they do not overlap
@@ -34,8 +34,8 @@ type counted struct {
 }
 
 // NewCounter starts with the counts that were taken before a restart.
-func NewCounter(h *history.History, offers *Offers, relics Relics, key directory.Key, tagOf func(event.Entity) directory.Tag) *Counter {
-	k := &Counter{history: h, offers: offers, relics: relics, key: key, tagOf: tagOf}
+func NewCounter(h *history.History, offers *Offers, relics Relics, keys directory.Keys, tagOf func(event.Entity) directory.Tag) *Counter {
+	k := &Counter{history: h, offers: offers, relics: relics, keys: keys, tagOf: tagOf}
 	for _, p := range relics.read(func(kind directory.Kind) bool { return kind == directory.OfCounts }) {
 		if k.add(p) {
 			h.ExtendOnWordOf(p.Name.Signer, p.Name.Span)
@@ -167,7 +167,7 @@ func (k *Counter) Count(now time.Duration) func() Counted {
 	}
 	k.counting = true
 	view := k.history.Ledger.View()
-	tagOf, key := k.tagOf, k.key
+	tagOf, keys := k.tagOf, k.keys
 	return func() Counted {
 		result := Counted{of: stale, shortfalls: make([]*directory.Shortfall, len(stale))}
 		for i, c := range stale {
@@ -175,7 +175,7 @@ func (k *Counter) Count(now time.Duration) func() Counted {
 			if err != nil {
 				return Counted{failed: true}
 			}
-			if signed, err := directory.OpenCounts(key.Unlock(c.part)[0]); err == nil {
+			if signed, err := directory.OpenCounts(keys.Unlock(c.part)[0]); err == nil {
 				result.shortfalls[i] = directory.NewShortfall(c.span, unnamed.Within(c.span), signed, known, tagOf)
 			}
 		}
@@ -192,8 +192,8 @@ func (k *Counter) Finish(result Counted, now time.Duration) {
 	}
 	for i, c := range result.of {
 		c.shortfall = result.shortfalls[i]
-		if c.shortfall == nil {
-			k.drop(func(other *counted) bool { return other == c })
+		if c.shortfall == nil { // it stays in the store, since a server of a later kit may open it
+			k.counted = slices.DeleteFunc(k.counted, func(other *counted) bool { return other == c })
 		}
 	}
 }

@@ -29,7 +29,7 @@ func newBench(t *testing.T) *bench {
 	offers := &guidance.Offers{}
 	b.phones[0].Ready = true
 	offers.Heard(b.phones[0], directory.Holding{Counts: b.Extent})
-	b.Counter = guidance.NewCounter(b.History, offers, guidance.RelicsIn(b.Store), directory.Key{}, directory.TagOf)
+	b.Counter = guidance.NewCounter(b.History, offers, guidance.RelicsIn(b.Store), directory.Keys{{}}, directory.TagOf)
 	return b
 }
 

@@ -9,72 +9,137 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A Gleaner takes out of snapshots the entries whose pages have been written off. A server signed each with its position
-// and its body, and nothing else has them any more, so they are sealed again and join the history.
+// A Gleaner sees that no missing entry is lost with a snapshot. It collects each one that phones have, and has them go on
+// keeping those. Once a page is written off, its entries in them are sealed again and join the history, since a server signed
+// each with its position and its body.
 type Gleaner struct {
-	history    *history.History
-	offers     *Offers
-	consultant *Consultant
+	history *history.History
+	offers  *Offers
+	trove   *Trove
 
-	own     gleaned // from the snapshots that the consultant has
-	ownFrom int     // how many it had taken
-	phones  clients.Notes[*clients.Client, gleaned]
-}
-
-// gleaned is what was found in a snapshot.
-type gleaned struct {
-	writtenOff event.Spans // when it was looked at
-	found      event.Spans
+	given     clients.Notes[*clients.Client, directory.Holding] // what each held when it last gave its snapshot
+	unpacking int                                               // how many answers are being decoded
+	// When the trove was last gleaned:
+	writtenOff event.Spans
+	additions  int
 }
 
 // NewGleaner has looked at nothing yet.
-func NewGleaner(h *history.History, offers *Offers, consultant *Consultant) *Gleaner {
-	return &Gleaner{history: h, offers: offers, consultant: consultant}
+func NewGleaner(h *history.History, offers *Offers, trove *Trove) *Gleaner {
+	return &Gleaner{history: h, offers: offers, trove: trove}
 }
 
-// Own gives the entries to seal from the snapshots that the rebuild took, once after each change. The ledger must have
-// caught up with the stored runs.
-func (g *Gleaner) Own() []event.Entry {
-	c := g.consultant
-	if slices.Equal(g.own.writtenOff, g.history.Roster.WrittenOff()) && g.ownFrom == c.snapshots {
-		return nil
+// unseen is the sections of a phone's snapshot that have not been looked at, if that reaches any of some positions.
+func (g *Gleaner) unseen(phone *clients.Client, lacking event.Spans) directory.Holding {
+	has, given := g.offers.Of(phone), g.given.Of(phone)
+	if len(lacking) == 0 || len(has.Snapshot) != 1 || has.Signer == g.history.Term() || has.Snapshot[0].Last().Before(lacking[0].First()) {
+		return directory.Holding{}
 	}
-	g.ownFrom = c.snapshots
-	guide := c.Guide()
-	if len(guide.Snapshot().Covers) == 0 && !c.firstGuide.Revoked(g.history.Roster) {
-		guide = c.firstGuide
+	seen := g.trove.named(has.Snapshot, has.Signer).seen
+	if given.Signer == has.Signer && slices.Equal(given.Snapshot, has.Snapshot) {
+		seen |= given.Sections
 	}
-	return g.glean(&g.own, guide.Snapshot())
+	return directory.Holding{Snapshot: has.Snapshot, Sections: has.Sections &^ seen}
 }
 
-// Wanted is a phone's snapshot, if that may have entries which would go when the phone erases itself.
+// Seek is a phone whose snapshot may have missing entries that no other has brought, or nil.
+func (g *Gleaner) Seek(among []*clients.Client) (best *clients.Client, wanted directory.Holding) {
+	lacking := g.trove.lacking()
+	if len(lacking) == 0 {
+		return nil, wanted
+	}
+	for _, c := range among {
+		if !c.Ready || c.Member.Revoked || g.offers.notes.Of(c).gaveGleaner {
+			continue
+		}
+		if offer := g.unseen(c, lacking); offer.Sections != 0 && (best == nil || best.Slow()) {
+			best, wanted = c, offer
+		}
+	}
+	return best, wanted
+}
+
+// Wanted is what Seek would want of one phone, even if that has been asked in vain.
 func (g *Gleaner) Wanted(phone *clients.Client) (wanted directory.Holding, _ bool) {
-	_, lost := g.history.Missing()
-	wanted.Snapshot = g.offers.Of(phone).Snapshot
-	wanted.Sections = g.offers.Of(phone).Sections
-	return wanted, lost > 0 && len(wanted.Snapshot) > 0 && !slices.Equal(g.phones.Of(phone).writtenOff, g.history.Roster.WrittenOff())
+	wanted = g.unseen(phone, g.trove.lacking())
+	return wanted, wanted.Sections != 0
 }
 
-// Take gives the entries to seal from a phone's answer. If that has no snapshot, one is still wanted.
-func (g *Gleaner) Take(from *clients.Client, parts []directory.Part) []event.Entry {
+// Busy reports whether a snapshot is still to come, at a site that has gaps. A rebuild is not over until then.
+func (g *Gleaner) Busy(among []*clients.Client) bool {
+	if from, _ := g.Seek(among); from == nil && g.unpacking == 0 {
+		return false
+	}
+	missing, writtenOff := g.history.Missing()
+	return missing > writtenOff
+}
+
+// Collected is the result of Take's job.
+type Collected struct{ sections []section }
+
+// Take returns a job that decodes a phone's answer, or nil if that is empty.
+func (g *Gleaner) Take(from *clients.Client, parts []directory.Part) func() Collected {
+	g.offers.notes.Of(from).gaveGleaner = true
 	if len(parts) == 0 {
 		return nil
 	}
-	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(g.history.Roster) })
-	guide := directory.Guide{}.With(g.consultant.key.Unlock(parts...))
-	return g.glean(g.phones.Of(from), guide.Snapshot())
+	*g.given.Of(from) = g.offers.Of(from)
+	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Name.Kind.IsSection() || !p.WorthKeeping(g.history.Roster) })
+	g.unpacking++
+	keys := g.trove.keys
+	return func() Collected { return Collected{decode(keys, parts)} }
 }
 
-// Found is the written-off positions that a phone's snapshot has.
-func (g *Gleaner) Found(phone *clients.Client) event.Spans { return g.phones.Of(phone).found }
+// Add takes that job's result.
+func (g *Gleaner) Add(result Collected) {
+	g.unpacking--
+	g.trove.keep(result.sections)
+}
 
-// glean gives those that are not held, in order of position.
-func (g *Gleaner) glean(note *gleaned, snapshot *directory.Snapshot) []event.Entry {
-	h := g.history
-	*note = gleaned{writtenOff: h.Roster.WrittenOff()}
-	entries := snapshot.Within(note.writtenOff.Intersect(h.Extent))
-	for i := range entries {
-		note.found = note.found.Extend(entries[i].Position.Span())
+func (g *Gleaner) due() bool {
+	return g.additions != g.trove.additions || !slices.Equal(g.writtenOff, g.history.Roster.WrittenOff())
+}
+
+// Glean gives the written-off entries that are not held and that a snapshot has, in order of position, once after each
+// change. The ledger must have caught up with the stored runs.
+func (g *Gleaner) Glean() (entries []event.Entry) {
+	if !g.due() {
+		return nil
 	}
-	return slices.DeleteFunc(entries, func(e event.Entry) bool { return h.Ledger.Holds(e.Position) })
+	h := g.history
+	g.additions, g.writtenOff = g.trove.additions, h.Roster.WrittenOff()
+	var met event.Spans
+	for _, of := range g.trove.snapshots {
+		of.gleaned = nil
+		for _, e := range of.guide.Snapshot().Within(g.writtenOff.Intersect(h.Extent)) {
+			of.gleaned = of.gleaned.Extend(e.Position.Span())
+			if !met.Has(e.Position) && !h.Ledger.Holds(e.Position) {
+				entries = append(entries, e)
+			}
+		}
+		met = met.Union(of.gleaned)
+	}
+	slices.SortFunc(entries, func(a, b event.Entry) int { return a.Position.Compare(b.Position) })
+	return entries
+}
+
+// Found is the written-off positions that a phone's snapshot has. It fails while that is being worked out.
+func (g *Gleaner) Found(phone *clients.Client) (_ event.Spans, known bool) {
+	has := g.offers.Of(phone)
+	return g.trove.named(has.Snapshot, has.Signer).gleaned, g.unpacking == 0 && !g.due()
+}
+
+// Preserve reports whether a phone's room for a snapshot is needed for an old one, and gives that if the phone lacks it.
+// The server's own would have none of the missing entries, and the next server would find them nowhere.
+func (g *Gleaner) Preserve(phone *clients.Client) (lacked []directory.Part, needed bool) {
+	atRisk := g.trove.atRisk()
+	precious := func(of *taken) bool { return of.guide.Snapshot().HasAny(atRisk) }
+	has := g.offers.Of(phone)
+	if _, unseen := g.Wanted(phone); unseen || g.unpacking > 0 || precious(g.trove.named(has.Snapshot, has.Signer)) {
+		return nil, true
+	}
+	for _, s := range g.trove.best(precious).stored {
+		lacked = append(lacked, s.part)
+	}
+	return lacked, len(lacked) > 0
 }

@@ -1,12 +1,12 @@
 // Package guidance is a server's side of the directory, which guides a rebuild. It decides what to make for phones
 // (Publisher), what a blank server takes back and from whom (Consultant), whose entries the absent pages hold
-// (Counter), and which pages go first because someone has opened a chart (Opened).
+// (Counter), what snapshots have of those pages (Gleaner), and which pages go first because someone has opened a chart (Opened).
 //
 // Its invariants:
-//  1. Nothing here counts as a copy, or fills a position that has not been written off (Gleaner). Losing all of it costs
-//     time and detail, and never an answer.
+//  1. Nothing here counts as a copy, or fills a position that has not been written off (Gleaner). But a snapshot that has
+//     a missing entry stays on the server and on phones, until that entry is in the history and safe.
 //  2. Nothing that a revoked server signed clears a chart, or is served as its records. What had been taken before the
-//     revocation still says who lacks entries.
+//     revocation still says who lacks entries, and a write-off still gleans it.
 //  3. A phone that has answered is not asked again until it next says what it holds, so one bad part cannot hold up a rebuild.
 //  4. Counts are fetched only once nothing else is, so they cost a rebuild that finds every page no airtime.
 //  5. A shortfall is used only while the known entries of its span are those that it was worked out from.
@@ -24,8 +24,9 @@ type Offers struct {
 
 type offer struct {
 	directory.Holding
-	gaveGuide  bool // it has been asked for volumes or a snapshot since
-	gaveCounts bool
+	gaveGuide   bool // it has been asked for volumes or a snapshot since
+	gaveCounts  bool
+	gaveGleaner bool
 }
 
 // Heard takes a client's report.

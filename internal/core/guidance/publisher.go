@@ -3,6 +3,7 @@ package guidance
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -23,7 +24,8 @@ type Publisher struct {
 	offers  *Offers
 	care    census.Care
 	secret  trust.Secret
-	key     directory.Key
+	key     func() directory.Key
+	gleaner *Gleaner
 
 	press     directory.Press
 	waiting   clients.Queue
@@ -33,8 +35,8 @@ type Publisher struct {
 }
 
 // NewPublisher has made nothing yet. With no care, it never does.
-func NewPublisher(h *history.History, offers *Offers, care census.Care, secret trust.Secret, key directory.Key) *Publisher {
-	return &Publisher{history: h, offers: offers, care: care, secret: secret, key: key}
+func NewPublisher(h *history.History, offers *Offers, gleaner *Gleaner, care census.Care, secret trust.Secret, key func() directory.Key) *Publisher {
+	return &Publisher{history: h, offers: offers, gleaner: gleaner, care: care, secret: secret, key: key}
 }
 
 // Offer follows a phone's sync. A slow phone is left out: it would never be asked for these parts, and each byte costs
@@ -74,13 +76,24 @@ func (p *Publisher) Publish(wall int64, charts Charts, send func(*clients.Sessio
 		if !c.Fenced {
 			return true
 		}
+		phone, room := c.Client.Member.Phone, c.Client.Space.Room/directory.Share
 		has := p.offers.Of(c.Client)
-		volumes, snapshot := p.press.Lacks(plan, plan.Owed(has, c.Client.Member.Phone))
+		if has.SnapshotRevoked(p.history.Roster) {
+			has.Snapshot = nil
+		}
+		old, preserved := p.gleaner.Preserve(c.Client)
+		volumes, snapshot := p.press.Lacks(plan, plan.Owed(has, phone))
+		snapshot = snapshot && !preserved
 		if (volumes || snapshot) && !p.justMade {
 			withSnapshot = withSnapshot || snapshot
 			return false
 		}
-		if parts := p.press.Parts(plan, has, c.Client.Member.Phone, c.Client.Space.Room/directory.Share); len(parts) > 0 {
+		parts := p.press.Parts(plan, has, phone, room)
+		if preserved {
+			parts = slices.DeleteFunc(parts, func(part directory.Part) bool { return part.Name.Kind.IsSection() })
+			parts = append(parts, directory.Fitting(old, phone, room)...)
+		}
+		if len(parts) > 0 {
 			send(c, parts)
 		}
 		return true
@@ -104,7 +117,7 @@ func (p *Publisher) make(plan directory.Plan, snapshot bool, from directory.Sour
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, p.stampedBy(span))
 	}
-	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret, Key: &p.key, Remember: p.history.Ledger.View().Remember}
+	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret, Key: new(p.key()), Remember: p.history.Ledger.View().Remember}
 	press := p.press
 	p.making = true
 	return func() Pressed {

@@ -11,7 +11,7 @@ import (
 // since it was sent.
 func (p *Phone) onDirectory(m *wire.Directory) {
 	for _, part := range m.Parts {
-		if part.Genuine(p.roster) && !p.id.retired {
+		if part.WorthKeeping(p.roster) && !p.id.retired {
 			p.directory.Keep(part)
 		}
 	}

@@ -30,19 +30,32 @@ type directoryParts struct {
 	counter    *guidance.Counter
 	opened     *guidance.Opened
 	gleaner    *guidance.Gleaner
+	trove      *guidance.Trove
 	asked      int // how many phones were sending parts of the guide when it last looked for more
 }
 
 func (s *Server) newDirectoryParts() directoryParts {
-	care, key := s.cfg.Care, s.cfg.DirectoryKey
+	care, keys := s.cfg.Care, s.directoryKeys()
 	d := directoryParts{offers: &guidance.Offers{}}
-	d.publisher = guidance.NewPublisher(s.history, d.offers, care, s.cfg.Identity.Secret, key)
 	relics := guidance.RelicsIn(s.store)
-	d.consultant = guidance.NewConsultant(s.history, d.offers, relics, key)
-	d.gleaner = guidance.NewGleaner(s.history, d.offers, d.consultant)
-	d.counter = guidance.NewCounter(s.history, d.offers, relics, key, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
+	d.trove = guidance.OpenTrove(s.history, relics, keys, s.Unsafe)
+	d.consultant = guidance.NewConsultant(s.history, d.offers, d.trove)
+	d.gleaner = guidance.NewGleaner(s.history, d.offers, d.trove)
+	d.publisher = guidance.NewPublisher(s.history, d.offers, d.gleaner, care, s.cfg.Identity.Secret, s.directoryKey)
+	d.counter = guidance.NewCounter(s.history, d.offers, relics, keys, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
 	d.opened = guidance.NewOpened(s.history, d.consultant, s.cfg.Care, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
 	return d
+}
+
+func (s *Server) directoryKeys() directory.Keys {
+	return append(directory.Keys{s.cfg.DirectoryKey}, s.cfg.EarlierDirectoryKeys...)
+}
+
+// directoryKey is that of the kit in force, since a replacement is made with that one while a change of kit is unfinished.
+func (s *Server) directoryKey() directory.Key {
+	keys := s.directoryKeys()
+	ahead := s.cfg.Identity.Cert.Lineage.Changes() - s.roster.Kit().Changes()
+	return keys[min(max(ahead, 0), len(keys)-1)]
 }
 
 // A directoryAsk is what an AskDirectory is for. One of each can be under way.
@@ -86,7 +99,7 @@ func (s *Server) takeDirectory(from *client, what directoryAsk, answer wire.Mess
 	case forCheckpoints:
 		s.takeCheckpoints(from, m.Checkpoints)
 	case forGleaning:
-		s.keepGleaned(s.directory.gleaner.Take(from, m.Parts))
+		start(s, s.directory.gleaner.Take(from, m.Parts))
 	}
 	s.rebuild.fetcher.Resurvey()
 }
@@ -102,9 +115,7 @@ func (s *Server) consult() {
 		return
 	}
 	s.countAbsent()
-	if !s.wasWorking && !s.ledger.Behind() {
-		s.keepGleaned(s.directory.gleaner.Own())
-	}
+	s.glean()
 	consultant := s.directory.consultant
 	if s.cfg.Care == nil || !consultant.Due(guidance.Survey{At: s.rebuild.fetcher.SurveyedAt(), Fetching: s.rebuild.planner.Busy()}) {
 		return
@@ -155,7 +166,7 @@ func (s *Server) onSnapshotCompared(result guidance.Compared) {
 	}
 }
 
-// countAbsent finds out whose the pages are that have not come, once the phones in reach have no more to give.
+// countAbsent finds out whose the pages are that have not come, and what snapshots have of them, once the phones in reach have no more to give.
 func (s *Server) countAbsent() {
 	if s.wasWorking || s.rebuild.planner.Busy() || !s.awakeHaveAnswered() {
 		return
@@ -165,12 +176,15 @@ func (s *Server) countAbsent() {
 		s.askDirectory(from, forCounts, directory.Holding{Counts: wanted})
 	}
 	start(s, counter.Count(s.now.Mono))
+	if from, wanted := s.directory.gleaner.Seek(s.clients.All); from != nil && !s.directory.consultant.Growing() {
+		s.askForSnapshot(from, wanted)
+	}
 }
 
-// stillProving reports whether decoding, a checkpoint or the counts are about to change what the server says.
+// stillProving reports whether decoding, a checkpoint, the counts or a snapshot are about to change what the server says.
 func (s *Server) stillProving() bool {
 	decoding := s.ledger.Deferring() || s.directory.consultant.Unpacking()
-	return decoding || s.checkpoints.Busy() || s.terms.Open() != 0 && s.directory.counter.Busy(s.clients.All)
+	return decoding || s.checkpoints.Busy() || s.terms.Open() != 0 && (s.directory.counter.Busy(s.clients.All) || s.directory.gleaner.Busy(s.clients.All))
 }
 
 func (s *Server) sendParts(c *session, parts []directory.Part) {

@@ -3,10 +3,45 @@ package server
 import (
 	"slices"
 
+	"lifeboat/internal/core/guidance"
 	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 )
+
+// glean takes from snapshots what has been written off.
+func (s *Server) glean() {
+	if s.wasWorking || s.ledger.Behind() || s.terms.Open() == 0 {
+		return
+	}
+	s.keepGleaned(s.directory.gleaner.Glean())
+	s.listRelics(s.roster.ServerRevoked) // another server may have revoked them, or an earlier release
+}
+
+// listRelics has the snapshots that some servers signed, and that this one has taken, outlast their revocation.
+func (s *Server) listRelics(servers func(trust.Key) bool) {
+	relics := s.directory.trove.Unlisted(func(term event.Term) bool {
+		key, opened := s.roster.ServerOf(term)
+		return opened && servers(key)
+	})
+	if len(relics) > 0 && !s.Revoked() {
+		_ = s.announce(roster.Change{Relics: relics}) // it fails only if no term is open, and is tried again
+	}
+}
+
+func (s *Server) askForSnapshot(from *client, wanted directory.Holding) {
+	if !s.stillAsking(forGleaning) {
+		s.askDirectory(from, forGleaning, wanted)
+	}
+}
+
+func (s *Server) onSnapshotCollected(result guidance.Collected) {
+	s.directory.gleaner.Add(result)
+	s.rebuild.fetcher.Resurvey()
+}
 
 // keepGleaned seals, at their own positions, the written-off entries that a snapshot had.
 func (s *Server) keepGleaned(entries []event.Entry) {
@@ -22,13 +57,14 @@ func (s *Server) keepGleaned(entries []event.Entry) {
 	}
 }
 
-// awaitsSnapshot reports whether a phone of a closed mission may have records in its snapshot that no archive has.
-// It asks for the snapshot if that is not known.
+// awaitsSnapshot reports whether a retiring phone may have records in its snapshot that this server lacks or, once the
+// mission is closed, that no archive has. It asks for the snapshot if that is not known.
 func (s *Server) awaitsSnapshot(h *client) bool {
 	gleaner := s.directory.gleaner
 	wanted, unseen := gleaner.Wanted(h)
-	if unseen && !s.stillAsking(forGleaning) {
-		s.askDirectory(h, forGleaning, wanted)
+	if unseen {
+		s.askForSnapshot(h, wanted)
 	}
-	return unseen || len(s.ledger.Held(gleaner.Found(h)).Minus(s.roster.Archived())) > 0
+	found, known := gleaner.Found(h)
+	return unseen || !known || s.roster.Closed() && len(s.ledger.Held(found).Minus(s.roster.Archived())) > 0
 }

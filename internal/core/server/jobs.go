@@ -49,6 +49,8 @@ func (s *Server) onResult(result any) {
 		s.directory.publisher.Finish(r, s.now.Mono)
 	case guidance.Unpacked:
 		s.onGuideUnpacked(r)
+	case guidance.Collected:
+		s.onSnapshotCollected(r)
 	case guidance.Compared:
 		s.onSnapshotCompared(r)
 	case guidance.Counted:

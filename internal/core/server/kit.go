@@ -104,6 +104,7 @@ func (s *Server) ChangeKit(root trust.Secret) error {
 		return err
 	}
 	s.announceLostEnds() // the change may make them void
+	s.listRelics(func(signer trust.Key) bool { return signer != s.Key() })
 	held := s.heldSoFar()
 	change := &roster.KitChange{Lineage: kit, Agreements: poll.agreements, HandoverKey: [32]byte(s.cfg.HandoverKeys[0].PublicKey().Bytes())}
 	for _, other := range s.roster.Servers() {

@@ -29,7 +29,7 @@ func (s *Server) releaseLeavers() {
 		if !s.roster.Closed() && s.accessLog.Needs(c) {
 			continue
 		}
-		if s.roster.Closed() && s.awaitsSnapshot(h) {
+		if s.awaitsSnapshot(h) {
 			continue
 		}
 		bodies := h.Holdings.Whole.Union(h.Holdings.Sliced).Union(h.Shares.Spans())

@@ -24,6 +24,7 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 		return ErrRebuilding
 	}
 	s.announceLostEnds() // the revocation may make them void
+	s.listRelics(func(signer trust.Key) bool { return signer == key })
 	held := s.heldSoFar()
 	s.makeRoom(len(held.Append(nil)))
 	revocation := &roster.Revocation{Key: key, Positions: s.borneOut(key), Roster: s.roster.Vector()}

@@ -57,6 +57,8 @@ type Config struct {
 	Rehearsal *Rehearsal // set only for the blank server of one
 	// DirectoryKey locks the parts of the directory that name patients.
 	DirectoryKey directory.Key
+	// EarlierDirectoryKeys are those of the kits before this server's, the latest first.
+	EarlierDirectoryKeys directory.Keys
 	// DiskBehind, if set, reports whether too much has been put in the store that is not yet synced.
 	DiskBehind func() bool
 	// Release is the program's. Indexes that another release stored are made again.
@@ -123,7 +125,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	members := roster.Load(st, cfg.Identity.Site)
 	members.TrustKit(cfg.Identity.Cert.Lineage)
 	runs := runstore.Open(st)
-	s.checkpoints = checkpoints.Open(st, cfg.Identity, cfg.DirectoryKey, cfg.SyncPeriod)
+	s.checkpoints = checkpoints.Open(st, cfg.Identity, s.directoryKey, cfg.SyncPeriod)
 	s.load(members, runs)
 	s.considerTerm()
 	return s, nil

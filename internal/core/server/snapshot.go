@@ -10,7 +10,7 @@ import (
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
 	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.rebuild.review.Intruded())
-	snapshot.GuideBy(s.guide(), s.directory.consultant.FirstSnapshot())
+	snapshot.GuideBy(s.guide(), s.directory.trove.Names())
 	snapshot.SignAs(s.cfg.Identity)
 	return snapshot
 }

@@ -26,8 +26,9 @@ var (
 // keys is a roster of one server.
 type keys struct{ revoked bool }
 
-func (keys) ServerOf(term event.Term) (trust.Key, bool) { return signer.Secret.Key(), term == second }
-func (k keys) ServerRevoked(trust.Key) bool             { return k.revoked }
+func (keys) ServerOf(term event.Term) (trust.Key, bool)         { return signer.Secret.Key(), term == second }
+func (k keys) ServerRevoked(trust.Key) bool                     { return k.revoked }
+func (keys) RelicSections(event.Term, event.Spans) []event.Hash { return nil }
 
 // care takes every chart to be in use, and reads "p-1" as "P-1".
 type care struct{}

@@ -10,8 +10,8 @@
 //  1. A part speaks only of the positions that it covers. A position never changes its entry, so a part can be old
 //     but never wrong, whatever was written, found or written off later.
 //  2. A volume may list a chart in a page that it is not in, which costs a fetch. It never leaves one out.
-//  3. A part is derived. It is no copy and fills no position, and losing one costs only time.
-//  4. A part that a revoked key signed vouches for nothing.
+//  3. A part is derived. It counts as no copy. But once a page is lost, a snapshot may have all that is left of it.
+//  4. A part that a revoked key signed clears no chart. Phones drop it, unless it is of a snapshot that the roster lists as a relic.
 //
 // # What a snapshot leaves out
 //

@@ -94,6 +94,18 @@ func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
 	return slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
 }
 
+// HasAny reports whether it has an entry at any of some positions.
+func (s *Snapshot) HasAny(set event.Spans) bool {
+	for _, chart := range s.Charts {
+		for i := range chart {
+			if set.Has(chart[i].Position) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Lend adds to a chart's history the snapshot's entries that it lacks, among the positions that exist, and says how
 // many. The history is from the known positions, and keeps its order.
 //

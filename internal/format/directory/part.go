@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/model/event"
@@ -41,6 +42,7 @@ type Part struct {
 type Signers interface {
 	ServerOf(event.Term) (trust.Key, bool)
 	ServerRevoked(trust.Key) bool
+	RelicSections(signer event.Term, span event.Spans) []event.Hash
 }
 
 // A Signer is a server in one of its terms.
@@ -72,22 +74,32 @@ func (s Signer) sign(kind Kind, span event.Span, data []byte) Part {
 		data = s.Key.lock(data)
 	}
 	p := Part{Name: Name{Kind: kind, Span: event.Spans{span}, Signer: s.Term}, Data: data}
-	p.Signature = s.Secret.Sign(forPart, p.digest())
+	digest := p.Digest()
+	p.Signature = s.Secret.Sign(forPart, digest[:])
 	return p
 }
 
-// digest is what is signed: the SHA-256 of the part's encoding, with a signature of zeros.
-func (p Part) digest() []byte {
+// Digest is what is signed: the SHA-256 of the part's encoding, with a signature of zeros.
+func (p Part) Digest() event.Hash {
 	p.Signature = trust.Signature{}
-	sum := event.Digest(pack.Encode(p))
-	return sum[:]
+	return event.Digest(pack.Encode(p))
 }
 
 // Genuine reports whether a server that has not been revoked signed the part.
 func (p Part) Genuine(signers Signers) bool {
 	key, opened := signers.ServerOf(p.Name.Signer)
-	return opened && len(p.Name.Span) == 1 && !signers.ServerRevoked(key) && key.Signed(forPart, p.digest(), p.Signature)
+	digest := p.Digest()
+	return opened && len(p.Name.Span) == 1 && !signers.ServerRevoked(key) && key.Signed(forPart, digest[:], p.Signature)
 }
+
+// IsRelic reports whether the roster lists the part as one that a server took before its signer was revoked.
+func (p Part) IsRelic(signers Signers) bool {
+	listed := signers.RelicSections(p.Name.Signer, p.Name.Span)
+	return len(listed) > 0 && slices.Contains(listed, p.Digest())
+}
+
+// WorthKeeping reports whether the part is genuine, or a relic.
+func (p Part) WorthKeeping(signers Signers) bool { return p.Genuine(signers) || p.IsRelic(signers) }
 
 // Revoked reports whether its signer has been.
 func (p Part) Revoked(signers Signers) bool { return revoked(signers, p.Name.Signer) }
@@ -103,6 +115,7 @@ type Holding struct {
 	Volumes     event.Spans
 	Snapshot    event.Spans // the span in its name, if there is one
 	Sections    Sections    // of that snapshot
+	Signer      event.Term  // of those sections
 	Counts      event.Spans
 	Checkpoints []checkpoint.Name
 }
@@ -111,3 +124,6 @@ type Holding struct {
 func (h Holding) Plus(other Holding) Holding {
 	return Holding{Volumes: h.Volumes.Union(other.Volumes), Snapshot: h.Snapshot.Union(other.Snapshot), Sections: h.Sections | other.Sections}
 }
+
+// SnapshotRevoked reports whether the signer of its snapshot has been.
+func (h Holding) SnapshotRevoked(signers Signers) bool { return revoked(signers, h.Signer) }

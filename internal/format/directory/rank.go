@@ -16,6 +16,12 @@ func rank(phone event.PhoneID, kind Kind, span event.Span) uint64 {
 	return x ^ x>>29
 }
 
+// Fitting is those of some parts that a phone would keep in some room.
+func Fitting(parts []Part, phone event.PhoneID, room int64) []Part {
+	parts, _ = fitting(parts, phone, room)
+	return parts
+}
+
 // fitting is the parts that a phone ranks first, as far as they fit in some room, and the bytes that they take.
 func fitting(parts []Part, phone event.PhoneID, room int64) (_ []Part, bytes int64) {
 	rankOf := func(p Part) uint64 { return rank(phone, p.Name.Kind, p.Name.Span[0]) }

@@ -106,6 +106,7 @@ func (s *Store) Holding() (h Holding) {
 		case it.Kind.IsSection():
 			h.Snapshot = event.Spans{it.Span}
 			h.Sections |= it.Kind.Section()
+			h.Signer = it.Signer
 		case it.Kind == OfCounts:
 			h.Counts = h.Counts.Extend(it.Span)
 		}
@@ -152,9 +153,12 @@ func (s *Store) RoomForCounts(room int64) int64 {
 	return max(room, 0)
 }
 
-// DropRevoked drops what revoked servers signed, so that it is replaced. It reports whether there was any.
+// DropRevoked drops what revoked servers signed, so that it is replaced, but for a snapshot that is a relic. It reports whether there was any.
 func (s *Store) DropRevoked(signers Signers) bool {
-	return s.remove(func(it item) bool { return revoked(signers, it.Signer) })
+	return s.remove(func(it item) bool {
+		relic := it.Kind.IsSection() && len(signers.RelicSections(it.Signer, event.Spans{it.Span})) > 0
+		return revoked(signers, it.Signer) && !relic
+	})
 }
 
 // Read gives the parts that cover any of what is wanted. Those that prove damaged are dropped.

@@ -32,6 +32,7 @@ type state struct {
 	archived     event.Spans
 	salvaged     event.Spans
 	traces       []RecordedTrace
+	relics       []Relic
 	reached      event.Spans
 	revoked      map[trust.Key]Revocation
 	opened       int64
@@ -127,6 +128,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.salvaged = r.salvaged.Union(c.Salvaged)
 	case c.Trace != nil:
 		r.traces = append(r.traces, RecordedTrace{Trace: *c.Trace, Record: at})
+	case len(c.Relics) > 0:
+		r.relics = append(r.relics, c.Relics...)
 	case len(c.Vouch) > 0:
 		r.vouch(c.Vouch)
 	case len(c.Forgery) > 0:

@@ -41,11 +41,15 @@ func (m *machine) lead(founding bool) {
 	w := m.world
 	w.logf("%s leads", m.name)
 	l := &leader{process: process{world: w, disk: m.disk}, machine: m, links: map[server.Conn]*link{}, read: map[event.Entity]reading{}}
+	var earlierKeys directory.Keys
+	for kit := m.id.Cert.Lineage.Changes() - 1; kit >= 0; kit-- {
+		earlierKeys = append(earlierKeys, directory.Key{byte(kit)})
+	}
 	l.core = must(server.Open(m.disk, m.fileCache, server.Config{
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKeys: w.handoverKeys(m.id.Cert.Lineage),
-		Dealer: dealer, DirectoryKey: directory.Key{byte(m.id.Cert.Lineage.Changes())},
+		Dealer: dealer, DirectoryKey: directory.Key{byte(m.id.Cert.Lineage.Changes())}, EarlierDirectoryKeys: earlierKeys,
 	}, l.now()))
 	m.leader = l
 	l.drain = l.act

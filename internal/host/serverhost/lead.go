@@ -19,7 +19,7 @@ import (
 func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
 	cfg.Identity = h.Identity()
-	cfg.DirectoryKey = h.folder.Identity.DirectoryKey()
+	setDirectoryKeys(&cfg, h.folder.Identity)
 	cfg.New = h.folder.New()
 	cfg.Copy = cfg.New && !h.folder.MadeHere()
 	cfg.DiskBehind = h.store.behind

@@ -44,7 +44,7 @@ func (h *Host) rehearsePart(ctx context.Context, live *core, of event.Spans, res
 	defer disk.Close()
 	cfg := h.cfg.Server
 	cfg.Identity = h.Identity()
-	cfg.DirectoryKey = h.folder.Identity.DirectoryKey()
+	setDirectoryKeys(&cfg, h.folder.Identity)
 	cfg.Dealer = h.dealer
 	cfg.Workers = max(1, h.cfg.Workers/2)
 	cfg.Rehearsal = server.NewRehearsal(of, live.transferring.Load)

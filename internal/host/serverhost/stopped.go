@@ -30,7 +30,8 @@ func ReadStopped(dir string, keys folder.KeySource, care census.Care) (*Stopped,
 		return nil, err
 	}
 	now := clock.System()() // time stands still, so the wait before a new term never ends
-	cfg := server.Config{Identity: f.Identity.Server, DirectoryKey: f.Identity.DirectoryKey(), Dealer: f.Identity.Dealer(), Care: care}
+	cfg := server.Config{Identity: f.Identity.Server, Dealer: f.Identity.Dealer(), Care: care}
+	setDirectoryKeys(&cfg, f.Identity)
 	s, err := server.Open(f.Store, readOnlyFileCache{f.FileCache}, cfg, now)
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
