@@ -96,7 +96,7 @@ func describeSurgery(r *record.Record) phrase.Phrase {
 		phrase.Label("record.indication", r.Field("indication")),
 		r.Period(),
 		phrase.Label("surgery.findings", r.Field("findings")),
-		phrase.Label("surgery.bloodLoss", r.Field("blood_loss_ml")),
+		phrase.Label("surgery.bloodLoss", r.Quantity("blood_loss_ml")),
 		phrase.Label("surgery.packsLeft", r.Field("packs_left")),
 		phrase.Label("surgery.plannedReturn", phrase.Join(phrase.Comma, r.Field("planned_return"), phrase.When(timed, r.Zoned(back)))),
 		phrase.Label("surgery.anaesthesia", r.Field("anaesthesia")),

@@ -1,10 +1,10 @@
 package clinic
 
 import (
+	"slices"
+
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
-	"lifeboat/internal/model/phrase"
 )
 
 // drugList folds the patient's orders, doses and allergies.
@@ -22,14 +22,18 @@ func (p *Patient) Doubt(d record.Doubt) {
 	p.Brief = p.WithOrders(p.Orders)
 }
 
-// weight gives the patient's latest weight in this stay, in kg, or zero.
-func (p person) weight() (kg float64) {
-	for _, sign := range signs(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))) {
-		if sign.Name == phrase.Say("sign.weight") && !sign.Unlikely {
-			kg, _ = words.ParseNumber(sign.Value)
+// weight gives the patient's latest weight in this stay, in kg. It is zero if there is none, or if that is in doubt.
+func (p person) weight() float64 {
+	sign := record.SignOf("weight")
+	for _, r := range slices.Backward(p.vitals()) {
+		if signDoubt(sign, r) != "" {
+			return 0
+		}
+		if kg, legibility := sign.In(r); legibility != record.Absent {
+			return kg
 		}
 	}
-	return kg
+	return 0
 }
 
 // allergies has the patient's own, and those on another chart that may be theirs.

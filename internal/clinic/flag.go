@@ -9,7 +9,7 @@ import (
 // rescore flags the patient, or takes the flag away, by their latest readings.
 func (sum *Summary) rescore(table *earlywarning.Table) {
 	sum.Flag = nil
-	if score := table.Score(sum.Identity, sum.Readings); score.Level != "" && sum.Discharged == "" {
+	if score := table.Score(sum.Identity, sum.Readings); score.Level != "" && (sum.Discharged == "" || len(sum.ToSort) > 0) {
 		sum.Flag = &score
 	}
 }
@@ -17,7 +17,7 @@ func (sum *Summary) rescore(table *earlywarning.Table) {
 // TakeVitals brings the flag up to date with one more set of vital signs, which costs far less than folding the chart
 // again. It does nothing, and answers false, if the set is not plainly the latest.
 func (sum *Summary) TakeVitals(r *record.Record, table *earlywarning.Table) bool {
-	if r.DoneEarlier() || r.At() < sum.Readings.At() {
+	if r.DoneEarlier() || sum.Discharged != "" || r.At() < sum.Readings.At() {
 		return false
 	}
 	sum.Readings.Add(r)

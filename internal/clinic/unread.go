@@ -25,7 +25,6 @@ var forms = map[string][]record.Form{
 // crucialTexts has each kind's text fields that must not pass unseen if they come as an object or a list.
 var crucialTexts = map[string][]string{
 	record.KindTriage:       {"category"},
-	record.KindVitals:       {"pulse", "systolic", "diastolic", "resp", "spo2", "oxygen", "temp", "gcs", "refill", "pain", "weight"},
 	record.KindOrder:        {"dose"},
 	record.KindDose:         {"dose"},
 	record.KindBloodReceive: {"product"},
@@ -45,6 +44,14 @@ func unread(r *record.Record) phrase.Phrase {
 	if bytes.Count(r.Body, []byte("{")) > 1 || bytes.IndexByte(r.Body, '[') > 0 { // few bodies are nested
 		for _, field := range crucialTexts[r.Kind] {
 			check(record.Form{Field: field, Fits: record.IsText})
+		}
+	}
+	if r.Kind == record.KindVitals {
+		for _, sign := range record.Signs {
+			// A number that is off its scale is named among the record's doubts.
+			if _, legibility := sign.In(r); legibility == record.Unreadable && signDoubt(&sign, r) == "" {
+				parts = append(parts, sign.Field+" "+record.AsWritten(r.Get(sign.Field)))
+			}
 		}
 	}
 	return phrase.Label("record.notUnderstood", words.Joined(", ", append(parts, r.UnreadTime())...))

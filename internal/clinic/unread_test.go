@@ -20,7 +20,7 @@ func TestALineSaysWhatWasNotUnderstood(t *testing.T) {
 		{"drug_order", `{"stop":"17"}`, "Order stopped. Not understood: stop 17"},
 		{"drug_dose", `{"given":"no","order":17,"note":"asleep"}`, "Given. Not understood: given no, order 17. asleep"},
 		{"drug_dose", `{"given":"false","dose":{"value":2}}`, `Not given. Not understood: dose {"value":2}`},
-		{"vitals", `{"pulse":"weak","at":"2026-03-01 02:56"}`, "Vitals: pulse weak. Not understood: at 2026-03-01 02:56"},
+		{"vitals", `{"pulse":"weak","at":"2026-03-01 02:56"}`, "Vitals: pulse weak. Not understood: pulse weak, at 2026-03-01 02:56"},
 		{"correction", `{"target":"the last"}`, "Correction. Not understood: target the last"},
 		{"note", `{"at":"` + strings.Repeat("é", 99) + `"}`, "Note. Not understood: at " + strings.Repeat("é", 80) + "…"},
 		{"shipment", `{"at":"the gate"}`, "Shipment"},

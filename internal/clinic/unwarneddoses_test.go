@@ -34,7 +34,9 @@ func TestADrugWithAVeryShortNameDrawsItsWarnings(t *testing.T) {
 		got := []string{warnings(t, s, "drug_dose", `{"drug":%q}`, drug)}
 		mentions(t, drug, got, "Allergic to "+written)
 		mentions(t, drug, got, "was given")
-		for _, other := range []string{"Td", "ketamine 5 mg", "-"} {
+		equal(t, "ketamine after "+drug, warnings(t, s, "drug_dose", `{"drug":"ketamine 5 mg"}`),
+			"The allergy to “"+written+"” was not recognised. Check yourself that ketamine 5 mg is safe.")
+		for _, other := range []string{"Td", "ketamax 5 mg", "-"} {
 			equal(t, other+" after "+drug, warnings(t, s, "drug_dose", `{"drug":%q}`, other),
 				"“"+other+"” was not recognised, and this patient has allergies. Check them yourself.")
 		}

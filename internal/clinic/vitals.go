@@ -14,21 +14,28 @@ type Sign struct {
 	Value  string        `json:"value"` // as it was written
 	At     int64         `json:"at"`
 	Record event.ID      `json:"record"`
-	// Unlikely is set on a reading that is probably a slip of the finger.
+	// Unlikely is set on a reading that is probably a slip of the finger, or was not understood.
 	Unlikely bool `json:"unlikely,omitempty"`
 }
 
 func unlikely(m record.Measure, r *record.Record) bool {
-	outside := slices.ContainsFunc(likelyRanges[record.KindVitals], func(likely likelyRange) bool {
-		_, outside := likely.excludes(r)
-		return outside && slices.Contains(m.Fields, likely.field)
+	doubted := slices.ContainsFunc(m.Fields, func(field string) bool {
+		sign := record.SignOf(field)
+		_, legibility := sign.In(r)
+		return legibility == record.Unreadable || signDoubt(sign, r) != ""
 	})
-	return outside || len(m.Fields) > 1 && pressureDoubt(r) != ""
+	return doubted || len(m.Fields) > 1 && pressureDoubt(r) != ""
 }
 
 // vitals gives the latest stay's sets of vital signs, in order of care.
 func (p person) vitals() record.History {
 	return p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))
+}
+
+// scoredVitals gives those that say how the patient is now. After a discharge, only those under To sort can.
+func (p person) scoredVitals() record.History {
+	ended := p.stays.Last().Outcome != ""
+	return slices.DeleteFunc(p.vitals(), func(r *record.Record) bool { return ended && !p.stays.Unfiled(r) })
 }
 
 // signs gives the last reading of each sign, from vitals that are in order of care.

@@ -91,6 +91,7 @@ export interface Score {
   level?: "medium" | "high";
   at: number;
   causes?: { sign: string; value: number; at: number }[];
+  unread?: { sign: string; written: string; at: number }[];
   partial?: boolean;
   age_unknown?: boolean;
   age_unread?: boolean;

@@ -276,6 +276,12 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	for _, m := range record.Measures {
 		markLatest(func(r *record.Record) bool { return m.In(r) != "" })
 	}
+	for _, sign := range record.Signs { // a score keeps the last reading that was understood
+		markLatest(func(r *record.Record) bool {
+			_, legibility := sign.In(r)
+			return legibility == record.Readable
+		})
+	}
 	markSupports(vitals, marked)
 	for i := range entries {
 		wanted[i] = wanted[i] || marked[&entries[i]]

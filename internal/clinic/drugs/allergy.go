@@ -25,17 +25,49 @@ var (
 		"substance", "code", "code.coding.0.display", "text", "note", "code.coding.#(display).display",
 		"reaction.0.substance", "reaction.0.substance.coding.#(display).display",
 	}
-	// denials are the ways to write that a patient has no known allergy.
-	denials = []string{"no", "none", "nil", "nka", "nkda", "none known", "nil known", "no allergies",
-		"no known allergy", "no known allergies", "no known drug allergy", "no known drug allergies"}
-	// notDrugs are common allergies that are to no drug, and so need not stop the form for every one.
-	notDrugs = []string{"latex", "لاتكس", "латекс", "plaster", "plasters", "tape", "pollen", "dust", "shellfish"}
+	// denials are the ways to write that a patient has no known allergy, in each of the app's languages.
+	denials = folded("no", "none", "nil", "nka", "nkda", "none known", "nil known", "no allergy", "no allergies",
+		"no known allergy", "no known allergies", "no known drug allergy", "no known drug allergies",
+		"non", "aucun", "aucune", "néant", "aucune connue", "aucune allergie", "aucune allergie connue",
+		"aucune allergie médicamenteuse connue", "pas d'allergie", "pas d'allergies", "pas d'allergie connue",
+		"ninguno", "ninguna", "ninguna conocida", "sin alergias", "sin alergias conocidas", "sin alergias medicamentosas conocidas",
+		"ні", "немає", "нема", "алергій немає", "відомих алергій немає", "відомих алергій на ліки немає",
+		"لا", "لا يوجد", "لا توجد", "لا توجد حساسية", "لا يوجد حساسية", "لا حساسية", "لا حساسية دوائية معروفة")
+	// notDrugs are the words for common allergies to no drug, and for reactions. They need not stop the form for every drug.
+	notDrugs = spellings("latex لاتكس латекс plaster plasters tape pollen dust shellfish " +
+		"allergic reaction rash hives urticaria itch itching swelling anaphylaxis nausea vomiting mild moderate severe " +
+		"allergique éruption urticaire anaphylaxie alérgico alérgica erupción anafilaxia висип анафілаксія طفح")
 	// blanks are what a registration's list of allergies has where nobody has asked.
 	blanks = []string{"", "-", "false", "unknown", "n/a", "nk"}
 )
 
+func folded(phrases ...string) []string {
+	for i, written := range phrases {
+		phrases[i] = strings.ReplaceAll(words.Fold(written), ".", "")
+	}
+	return phrases
+}
+
 func isAmong(phrases []string, written string) bool {
-	return slices.Contains(phrases, strings.ReplaceAll(words.Fold(written), ".", ""))
+	return slices.Contains(phrases, folded(written)[0])
+}
+
+var betweenAllergies = strings.NewReplacer(";", ",", "،", ",", "؛", ",", "，", ",", "\n", ",", " and ", ",", " & ", ",", " et ", ",", " y ", ",")
+
+// canCheck reports whether a drug that matches nothing in an allergy's text is thereby clear of it. The text may list several.
+func (t *Table) canCheck(substance string, drug *name) bool {
+	for part := range strings.SplitSeq(betweenAllergies.Replace(strings.ToLower(substance)), ",") {
+		one := t.name(part)
+		if _, harmful := harms(drug, one); harmful {
+			return false // such as "sulfate", which in the whole text passed for a salt
+		}
+		// A drug that is known to be in no class cannot share one with another listed drug.
+		apart := one.identified() && len(drug.classes) == 0 && t.classed(drug, nil)
+		if strings.TrimSpace(part) != "" && !apart && !t.classed(one, notDrugs) {
+			return false
+		}
+	}
+	return true
 }
 
 // ReadAllergy reads an allergy's record. One whose substance is not found is still shown, as a prompt to look.

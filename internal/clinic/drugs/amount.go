@@ -1,6 +1,7 @@
 package drugs
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -59,6 +60,17 @@ func hasAmount(text string) bool {
 func isRate(written string) bool {
 	i := strings.LastIndexByte(written, '/')
 	return i > 0 && slices.Contains([]string{"h", "hr", "hour", "min", "minute", "heure", "hora", "ساعة", "دقيقة", "год", "хв"}, singular(strings.TrimSpace(written[i+1:])))
+}
+
+var rangeMarks = strings.NewReplacer("–", "-", " to ", "-", " à ", "-", " a ", "-")
+
+// inRange reports whether an amount is within one such as "2.5-5 mg" or "500 mg to 1 g".
+func inRange(written, within string) bool {
+	low, high, _ := strings.Cut(rangeMarks.Replace(within), "-")
+	low, high = strings.TrimSpace(low), strings.TrimSpace(high)
+	_, unit, _ := words.Amount(high)
+	given, least, most := parseAmount(written), cmp.Or(parseAmount(low), parseAmount(low+unit)), parseAmount(high)
+	return given.comparableTo(least) && given.comparableTo(most) && !least.exceeds(given) && !given.exceeds(most)
 }
 
 func (a amount) comparableTo(b amount) bool { return a.unit != "" && a.unit == b.unit }

@@ -27,7 +27,7 @@ func (l *List) schedule(o *order) {
 	for _, d := range o.doses {
 		o.take(d)
 	}
-	ofDrug := l.given[o.drugKey]
+	ofDrug, counted := l.given[o.drugKey], l.dosesOf(o.name)
 	o.LastDose = o.ownDose
 	if len(ofDrug) > 0 {
 		o.LastDose = ofDrug[len(ofDrug)-1].At
@@ -41,8 +41,8 @@ func (l *List) schedule(o *order) {
 	case Scheduled:
 		next = o.nextOfCourse(ofDrug)
 	case AsNeeded:
-		if o.LastDose != 0 && o.MinEveryH > 0 {
-			o.NotBefore = o.LastDose + o.interval()
+		if len(counted) > 0 && o.MinEveryH > 0 {
+			o.NotBefore = counted[len(counted)-1].At + o.interval()
 		}
 	}
 	if o.EndsAt != 0 && next >= o.EndsAt {
@@ -58,7 +58,7 @@ func (l *List) schedule(o *order) {
 		}
 		return
 	}
-	o.countTowardsMaximum(ofDrug)
+	o.countTowardsMaximum(counted)
 	if next != 0 && !o.OnHold {
 		o.DueState, o.DueAt = DueYes, next
 	}
@@ -133,7 +133,7 @@ func (o *order) countTowardsMaximum(ofDrug []*dose) {
 		total = next
 	}
 	for _, d := range slices.Backward(record.Tail(ofDrug, 4*record.LeastReach)) {
-		if d.At <= o.LastDose-day {
+		if d.At <= ofDrug[len(ofDrug)-1].At-day {
 			break
 		}
 		given := parseAmount(d.asOrdered().Dose)

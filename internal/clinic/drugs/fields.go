@@ -41,7 +41,7 @@ func OrderOf(r *record.Record) event.ID {
 
 // AmountOf gives how much an order or a dose says to give. An order in several steps has each step's amount.
 func AmountOf(r *record.Record) string {
-	if dose := r.Field("dose"); dose != "" {
+	if dose := r.Quantity("dose"); dose != "" {
 		return dose
 	}
 	return words.Joined("; ", eachDosage(r, func(d gjson.Result) string {
@@ -52,10 +52,10 @@ func AmountOf(r *record.Record) string {
 
 // RateOf gives how fast an order or a dose says to infuse its drug.
 func RateOf(r *record.Record) string {
-	if rate := r.Field("rate"); rate != "" {
+	if rate := r.Quantity("rate"); rate != "" {
 		return rate
 	}
-	if dose := r.Field("dose"); isRate(dose) {
+	if dose := r.Quantity("dose"); isRate(dose) {
 		return dose
 	}
 	return words.Joined("; ", eachDosage(r, func(d gjson.Result) string {

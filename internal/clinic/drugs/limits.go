@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
@@ -15,6 +16,7 @@ type limit struct {
 	perKg, daily bool
 	route        string        // empty for any
 	source       phrase.Phrase // whose maximum it is, and how it was written
+	row          string        // the drug as the site's table names it
 }
 
 // parseLimit reads one of a site's maximums, such as "10 mg", "0.2 mg/kg IV" or "4 g/day".
@@ -35,9 +37,52 @@ func parseLimit(written string) (limit, error) {
 	return l, nil
 }
 
-// limitsOf gives the site's maximums for a drug by a route. If the route is not known, they all hold.
-func (t *Table) limitsOf(drug *name, route string) []limit {
-	return slices.DeleteFunc(slices.Clone(t.limits[drug.key]), func(l limit) bool { return compareRoutes(l.route, route) == differ })
+// limitsOf gives the site's maximums for each drug in a name, by a route. If the route is not known, they all hold.
+// A drug with no maximum in its own row has those of the rows that it is part of, or that are part of it.
+func (t *Table) limitsOf(drug *name, route string) (all []limit) {
+	if route == "" {
+		route, _ = parseRoute(drug.key)
+	}
+	for _, key := range drug.drugs {
+		all = append(all, t.limits[key]...)
+		if len(t.limits[key]) > 0 {
+			continue
+		}
+		for _, related := range slices.Concat(t.bases[key], t.variants[key]) {
+			for _, l := range t.limits[related] {
+				l.source = phrase.Join(" ", l.source, phrase.Bracketed(l.row))
+				all = append(all, l)
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(l limit) bool { return compareRoutes(l.route, route) == differ })
+}
+
+// dosesOf gives the doses that count as a drug under any of its names, in the order of their giving.
+func (l *List) dosesOf(drug *name) []*dose {
+	if l.counted == nil {
+		l.counted = map[string][]*dose{}
+		for _, d := range l.doses {
+			keys := d.name.counted
+			if d.order != nil && d.order.name != d.name {
+				keys = slices.Concat(keys, d.order.name.counted)
+			}
+			for _, key := range keys {
+				if d.Given && key != "" && !slices.Contains(record.Tail(l.counted[key], 1), d) {
+					l.counted[key] = append(l.counted[key], d)
+				}
+			}
+		}
+	}
+	if len(drug.counted) == 1 {
+		return l.counted[drug.counted[0]]
+	}
+	var all []*dose
+	for _, key := range drug.counted {
+		all = append(all, l.counted[key]...)
+	}
+	slices.SortFunc(all, byGiving)
+	return slices.Compact(all)
 }
 
 // checkLimits compares one dose, and the total in a day by a route, with some limits. The order may be nil.
@@ -81,7 +126,7 @@ func (l limit) check(given amount, kg float64) phrase.Phrase {
 func (l *List) busiestDay(d *dose, route string) amount {
 	own := parseAmount(d.asOrdered().Dose)
 	var near []Counted
-	for _, other := range l.given[d.name.key] {
+	for _, other := range l.dosesOf(d.name) {
 		full := other.asOrdered()
 		if max(d.At-other.At, other.At-d.At) >= day || compareRoutes(route, full.Route) == differ {
 			continue
@@ -106,7 +151,7 @@ func (l *List) busiestDay(d *dose, route string) amount {
 // Coverage says what a form can check of a drug, and what it cannot, so that silence is not taken for safety.
 func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phrase.Phrase) {
 	name := t.drug(drug)
-	if !name.listed {
+	if !name.identified() {
 		return []phrase.Phrase{phrase.Say("limit.unlisted", "drug", drug)}
 	}
 	for _, l := range t.limitsOf(name, route) {
@@ -115,8 +160,11 @@ func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phras
 	if len(notes) == 0 {
 		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term("route", route))))
 	}
+	if len(allergies) > 0 && !t.classed(name, nil) {
+		return append(notes, phrase.Say("warning.unclassed", "drug", drug))
+	}
 	for _, a := range allergies {
-		if !t.name(a.Substance).recognised() {
+		if !t.canCheck(a.Substance, name) {
 			notes = append(notes, phrase.Say("limit.unlistedAllergy", "substance", a.Substance))
 		}
 	}

@@ -35,6 +35,7 @@ type List struct {
 	byID      map[event.ID]*order // struck orders too, since a dose may name one
 	byDrug    map[string][]*order
 	given     map[string][]*dose  // by drug
+	counted   map[string][]*dose  // the same by each substance that they count as, once dosesOf is called
 	matches   map[*name][]allergy // the allergies that each drug matches, once compared
 	compared  int
 	overflow  bool // there were too many drugs and allergies to compare them all
@@ -165,8 +166,10 @@ func (l *List) readDoses() {
 			l.doses = append(l.doses, newDose(r))
 		}
 	}
-	slices.SortFunc(l.doses, func(a, b *dose) int { return cmp.Or(cmp.Compare(a.At, b.At), byWriting(a.record, b.record)) })
+	slices.SortFunc(l.doses, byGiving)
 }
+
+func byGiving(a, b *dose) int { return cmp.Or(cmp.Compare(a.At, b.At), byWriting(a.record, b.record)) }
 
 // asOrdered gives the dose with whatever it leaves out taken from its order.
 func (d *dose) asOrdered() Dose {

@@ -15,11 +15,13 @@ type name struct {
 	key     string   // the same for all names of one drug
 	words   []string // the words that identify it, and the generic names of any brands among them
 	classes []string
-	listed  bool // the table has this drug
+	// classWords are the words of the members by which it is in those classes.
+	classWords []string
+	listed     bool // the table has this very name
+	contents
+	// counted are the drugs that a dose under this name counts as, towards a maximum or a least interval.
+	counted []string
 }
-
-// recognised reports whether the table knows the name, as a drug or as one of a class.
-func (n *name) recognised() bool { return n.listed || len(n.classes) > 0 }
 
 // fillers are words that do not tell one drug from another. Without them, morphine sulfate is morphine and no sulfa drug.
 var fillers = spellings("sulfate hydrochloride hcl sodium potassium acid phosphate citrate acetate tartrate maleate " +
@@ -49,9 +51,9 @@ func spellings(written string) []string {
 	return all
 }
 
-// identifyingWords leaves the fillers out of a name. Sodium acetate has nothing else, so it keeps them.
+// identifyingWords leaves the qualifiers out of a name. Sodium acetate has nothing else, so it keeps them.
 func identifyingWords(written string) []string {
-	if own := slices.DeleteFunc(spellings(written), isFiller); len(own) > 0 {
+	if own := slices.DeleteFunc(spellings(written), isQualifier); len(own) > 0 {
 		return own
 	}
 	return spellings(written)

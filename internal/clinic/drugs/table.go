@@ -31,9 +31,13 @@ type Table struct {
 	Names []string
 
 	source   [2]string
-	generics map[string]string // the key of each drug, by the spellingKey of each of its names
-	limits   map[string][]limit
-	classes  []class
+	generics map[string]string    // the key of each drug, by the spellingKey of each of its names
+	listings map[string][]listing // the same names, by their first words
+	newWords map[string][]string  // of each of a site's drugs, the words that are of no built-in drug
+	// variants has, for a drug such as adrenaline, the site's drugs that have it, such as "adrenaline 1:1000". The reverse is in bases.
+	variants, bases map[string][]string
+	limits          map[string][]limit
+	classes         []class
 
 	mu   sync.Mutex
 	read map[string]*name // remembered, since a site writes few names very many times
@@ -54,8 +58,15 @@ func ParseTable(drugs, classes string) (*Table, error) {
 	if t := lastTable.Load(); t != nil && t.source == source {
 		return t, nil
 	}
-	t := &Table{source: source, generics: map[string]string{}, limits: map[string][]limit{}, read: map[string]*name{}}
-	err := cmp.Or(eachLine(builtInNames, t.addDrug), eachLine(drugs, t.addDrug), eachLine(cmp.Or(classes, DefaultClasses), t.addClass))
+	t := &Table{
+		source: source, generics: map[string]string{}, listings: map[string][]listing{}, newWords: map[string][]string{},
+		variants: map[string][]string{}, bases: map[string][]string{}, limits: map[string][]limit{}, read: map[string]*name{},
+	}
+	err := eachLine(builtInNames, t.addDrug)
+	clear(t.newWords) // each built-in drug is its own, and is known to the classes
+	clear(t.variants)
+	clear(t.bases)
+	err = cmp.Or(err, eachLine(drugs, t.addDrug), eachLine(cmp.Or(classes, DefaultClasses), t.addClass))
 	if err != nil {
 		return nil, err
 	}
@@ -92,12 +103,16 @@ func titleAndList(text string) (title string, list []string) {
 func (t *Table) addDrug(line string) error {
 	columns := strings.Split(line, "|")
 	title, others := titleAndList(columns[0])
-	key := cmp.Or(t.generics[spellingKey(title)], spellingKey(title))
+	key, qualified := t.keyOfRow(title)
 	for _, written := range append(others, title) {
 		switch known := t.generics[spellingKey(written)]; {
 		case key == "" || strings.ContainsAny(written, ",;\t") || hasAmount(written):
 			return fmt.Errorf("“%s” is not a drug's name; write “name: other name, other name | maximum | maximum”", written)
+		case qualified && written == title:
+			t.Names = append(t.Names, written) // "morphine IV" is not another name for all morphine
 		case known == "":
+			spelt := strings.Fields(spellingKey(written))
+			t.listings[spelt[0]] = append(t.listings[spelt[0]], listing{spelt, key})
 			t.generics[spellingKey(written)] = key
 			t.Names = append(t.Names, written)
 		case known != key:
@@ -109,9 +124,34 @@ func (t *Table) addDrug(line string) error {
 		if err != nil {
 			return err
 		}
+		if route, _ := parseRoute(title); l.route == "" {
+			l.route = route
+		}
+		l.row = title
 		t.limits[key] = append(t.limits[key], l)
 	}
 	return nil
+}
+
+// keyOfRow gives the drug that a row is for. It is a listed one if the row only qualifies that, as "Ketamine inj." and
+// "epinephrine (adrenaline)" do. Otherwise it is a new drug.
+func (t *Table) keyOfRow(title string) (key string, qualified bool) {
+	if key := t.generics[spellingKey(title)]; key != "" {
+		return key, false
+	}
+	has := t.contentsOf(title)
+	if len(has.drugs) == 1 && len(has.rest) == 0 {
+		return has.drugs[0], true
+	}
+	key = spellingKey(title)
+	t.newWords[key], t.bases[key] = has.rest, has.drugs
+	for _, base := range has.drugs {
+		t.newWords[key] = append(t.newWords[key], t.newWords[base]...)
+		t.variants[base] = append(t.variants[base], key)
+	}
+	slices.Sort(t.newWords[key])
+	t.newWords[key] = slices.Compact(t.newWords[key])
+	return key, false
 }
 
 // addClass reads a line such as "opioids: morphine, fentanyl". The title of an earlier class stands for all its members.
@@ -143,17 +183,26 @@ func (t *Table) name(written string) *name {
 		return n
 	}
 	key := spellingKey(written)
-	n := &name{key: cmp.Or(t.generics[key], key), listed: t.generics[key] != "", words: identifyingWords(written)}
-	for _, word := range append(slices.Clone(n.words), key) {
-		n.words = append(n.words, slices.DeleteFunc(strings.Fields(t.generics[word]), isFiller)...)
+	n := &name{key: cmp.Or(t.generics[key], key), listed: t.generics[key] != "", words: identifyingWords(written), contents: t.contentsOf(written)}
+	for _, drug := range n.drugs {
+		n.counted = append(append(n.counted, drug), t.bases[drug]...)
+	}
+	if len(n.counted) == 0 {
+		n.counted = []string{n.key}
+	}
+	for _, drug := range n.counted {
+		n.words = append(n.words, slices.DeleteFunc(strings.Fields(drug), isQualifier)...)
 	}
 	slices.Sort(n.words)
 	n.words = slices.Compact(n.words)
 	for _, c := range t.classes {
-		if slices.ContainsFunc(c.members, n.includes) {
-			n.classes = append(n.classes, c.title)
+		for _, member := range c.members {
+			if n.includes(member) {
+				n.classes, n.classWords = append(n.classes, c.title), append(n.classWords, member...)
+			}
 		}
 	}
+	n.classes = slices.Compact(n.classes)
 	if len(t.read) == mostRemembered {
 		clear(t.read)
 	}

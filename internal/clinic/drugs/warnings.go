@@ -54,8 +54,8 @@ func (l *List) warnOfOrder(o *order, kg float64) []phrase.Phrase {
 		warnings = append(warnings, phrase.Say("warning.doseOverDaily"))
 	}
 	warnings = append(warnings, checkLimits(l.table.limitsOf(o.name, o.Route), o, kg, one, func(string) amount { return daily })...)
-	if i := slices.IndexFunc(l.byDrug[o.drugKey], func(other *order) bool { return other.Current(o.Time) }); i >= 0 {
-		warnings = append(warnings, phrase.Say("warning.alreadyOrdered", "order", l.byDrug[o.drugKey][i].Text))
+	if i := slices.IndexFunc(l.orders, func(other *order) bool { return other.Current(o.Time) && other.name.shares(o.name) }); i >= 0 {
+		warnings = append(warnings, phrase.Say("warning.alreadyOrdered", "order", l.orders[i].Text))
 	}
 	return warnings
 }
@@ -67,13 +67,15 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 	limits := l.table.limitsOf(d.name, full.Route)
 	if o := d.order; o != nil {
 		warnings = append(warnings, cmp.Or(notAsOrdered(full.Dose, o.Dose), notAsOrdered(d.Rate, o.Rate)))
-		if most := parseAmount(o.MaxDaily); most.unit != "" {
-			limits = append(limits, limit{most: most, daily: true, source: phrase.Label("limit.order", o.MaxDaily)})
-		} else if o.MaxDaily != "" {
-			warnings = append(warnings, phrase.Label("limit.unread", o.MaxDaily))
-		}
 	} else {
 		warnings = append(warnings, l.unknownDrug(full.Drug))
+	}
+	for _, written := range l.dailyMaximums(d) {
+		if most := parseAmount(written); most.unit != "" {
+			limits = append(limits, limit{most: most, daily: true, source: phrase.Label("limit.order", written)})
+		} else {
+			warnings = append(warnings, phrase.Label("limit.unread", written))
+		}
 	}
 	inADay := func(route string) amount { return l.busiestDay(d, route) }
 	warnings = append(warnings, checkLimits(limits, d.order, kg, parseAmount(full.Dose), inADay)...)
@@ -83,39 +85,50 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 	return warnings
 }
 
+// dailyMaximums gives the maximums of the orders that will count a dose: its own, and every current one for its drug.
+func (l *List) dailyMaximums(d *dose) (written []string) {
+	for _, o := range l.orders {
+		if o.MaxDaily != "" && (o == d.order || o.Current(d.At) && o.name.shares(d.name)) && !slices.Contains(written, o.MaxDaily) {
+			written = append(written, o.MaxDaily)
+		}
+	}
+	return written
+}
+
 func notAsOrdered(given, ordered string) phrase.Phrase {
-	if compareAmounts(given, ordered) == agree {
+	if compareAmounts(given, ordered) == agree || inRange(given, ordered) {
 		return ""
 	}
 	return phrase.Say("warning.notAsOrdered", "ordered", ordered, "given", given)
 }
 
+// allergyWarnings has a warning for each allergy that a drug matches, and for each that could not be checked against it.
 func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
 	name := l.table.drug(drug)
+	var unchecked []phrase.Phrase
 	for _, a := range l.allergies {
-		if class, harmful := harms(name, a.name); harmful {
+		switch class, harmful := harms(name, a.name); {
+		case harmful:
 			warnings = append(warnings, phrase.Join(" ", phrase.Say("warning.allergic", "substance", phrase.Join(" ", a.Substance, phrase.Bracketed(a.Reaction))),
 				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", class))))
+		case !l.table.classed(name, nil) && !name.identified():
+			unchecked = append(unchecked, phrase.Say("warning.unrecognised", "drug", drug))
+		case !l.table.classed(name, nil) && len(a.name.classes)+len(a.name.drugs) > 0:
+			unchecked = append(unchecked, phrase.Say("warning.unclassed", "drug", drug))
+		case !l.table.canCheck(a.Substance, name):
+			unchecked = append(unchecked, phrase.Say("warning.unrecognisedAllergy", "substance", a.Substance, "drug", drug))
 		}
 	}
-	if len(warnings) > 0 || len(l.allergies) == 0 {
-		return warnings
-	}
-	if !name.recognised() {
-		return []phrase.Phrase{phrase.Say("warning.unrecognised", "drug", drug)}
-	}
-	for _, a := range l.allergies {
-		if !a.name.recognised() && !isAmong(notDrugs, a.Substance) {
-			warnings = append(warnings, phrase.Say("warning.unrecognisedAllergy", "substance", a.Substance, "drug", drug))
-		}
-	}
-	return warnings
+	slices.Sort(unchecked)
+	return append(warnings, slices.Compact(unchecked)...)
 }
 
 // unknownDrug warns of a name that could be any drug's, so that neither a maximum nor an order can be checked against it.
-// A patient with allergies has had that warning already.
+// Where the site has no maximum, it is enough that the drug's class is known, or that its allergies have drawn a warning.
 func (l *List) unknownDrug(drug string) phrase.Phrase {
-	return phrase.When(drug != "" && len(l.allergies) == 0 && !l.table.drug(drug).recognised(), phrase.Say("warning.unknownDrug", "drug", drug))
+	name := l.table.drug(drug)
+	excused := len(l.table.limits) == 0 && (len(l.allergies) > 0 || l.table.classed(name, nil))
+	return phrase.When(drug != "" && !name.identified() && !excused, phrase.Say("warning.unknownDrug", "drug", drug))
 }
 
 // notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.

@@ -4,11 +4,11 @@
 // Invariants:
 //   - A score rests on the latest reading of each sign, however old. A flag stays until the sign is measured again.
 //   - A sign that was never measured adds no points, and the score says that it is partial.
-//   - Oxygen is the exception: an SpO2 that is recorded without it means room air.
+//   - Oxygen is the exception: a patient with an SpO2, for whom none has been recorded, is on room air.
+//   - A reading that is not understood could be anything. It flags the patient, and takes away no points.
 package earlywarning
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -25,8 +25,16 @@ const (
 	High   Level = "high"
 )
 
-// Signs are the fields of a set of vital signs that a table can score.
-var Signs = []string{"systolic", "gcs", "pulse", "resp", "spo2", "oxygen", "temp", "refill"}
+// scored are the signs that a table can score.
+var scored = slices.DeleteFunc(slices.Clone(record.Signs), func(s record.Sign) bool { return !s.Scored })
+
+// Signs are their fields.
+var Signs = func() (fields []string) {
+	for _, sign := range scored {
+		fields = append(fields, sign.Field)
+	}
+	return fields
+}()
 
 // A Reading is one measurement of one sign.
 type Reading struct {
@@ -35,17 +43,37 @@ type Reading struct {
 	At    int64   `json:"at"`
 }
 
-// Readings are the latest reading of each sign, by the sign.
-type Readings map[string]Reading
+// An Unread is a measurement that was not understood.
+type Unread struct {
+	Sign    string `json:"sign"`
+	Written string `json:"written"`
+	At      int64  `json:"at"`
+}
+
+// A Last is what was last recorded of one sign.
+type Last struct {
+	Reading         // the last that was understood, or zero
+	Unread  *Unread `json:"unread,omitempty"` // the last of all, if that was not understood
+}
+
+// Readings are what was last recorded of each sign, by the sign.
+type Readings map[string]Last
 
 // Latest gives the readings of sets of vital signs that are in order of care. It is nil if there are none.
 func Latest(vitals record.History) (latest Readings) {
-	for _, sign := range Signs {
-		for _, r := range slices.Backward(vitals) {
-			if value, ok := valueIn(r, sign); ok {
-				latest.set(Reading{sign, value, r.At()})
+	for _, sign := range scored {
+		first := len(vitals)
+		for i, r := range slices.Backward(vitals) {
+			_, legibility := sign.In(r)
+			if legibility != record.Absent {
+				first = i
+			}
+			if legibility == record.Readable {
 				break
 			}
+		}
+		for _, r := range vitals[first:] {
+			latest.take(&sign, r)
 		}
 	}
 	return latest
@@ -53,39 +81,44 @@ func Latest(vitals record.History) (latest Readings) {
 
 // Add takes in a set of vital signs that was taken after all the others.
 func (rs *Readings) Add(r *record.Record) {
-	for _, sign := range Signs {
-		if value, ok := valueIn(r, sign); ok {
-			rs.set(Reading{sign, value, r.At()})
-		}
+	for _, sign := range scored {
+		rs.take(&sign, r)
 	}
 }
 
-func (rs *Readings) set(r Reading) {
+func (rs *Readings) take(sign *record.Sign, r *record.Record) {
+	value, legibility := sign.In(r)
+	if legibility == record.Absent {
+		return
+	}
+	last := Last{Reading: Reading{sign.Field, value, r.At()}}
+	if legibility == record.Unreadable {
+		last = Last{(*rs)[sign.Field].Reading, &Unread{sign.Field, record.AsWritten(r.Get(sign.Field)), r.At()}}
+	}
 	if *rs == nil {
 		*rs = Readings{}
 	}
-	(*rs)[r.Sign] = r
+	(*rs)[sign.Field] = last
 }
 
 // At is when the newest of the readings was taken.
 func (rs Readings) At() (newest int64) {
-	for _, r := range rs {
-		newest = max(newest, r.At)
+	for _, last := range rs {
+		newest = max(newest, last.At)
+		if last.Unread != nil {
+			newest = max(newest, last.Unread.At)
+		}
 	}
 	return newest
 }
 
-func valueIn(r *record.Record, sign string) (value float64, ok bool) {
-	if bytes.Contains(r.Body, []byte(sign)) { // which is quicker than parsing
-		value, ok = r.Number(sign)
+// scoredFor gives the reading of a sign that a score takes, if there is one.
+func (rs Readings) scoredFor(sign string) (_ Reading, measured bool) {
+	last, recorded := rs[sign]
+	if spo2 := rs["spo2"]; sign == "oxygen" && !recorded && spo2.Sign != "" {
+		return Reading{Sign: sign, At: spo2.At}, true // room air
 	}
-	if sign == "gcs" && value > 15 || sign == "spo2" && value > 100 {
-		return 0, false // a slip of the finger must not pass for a healthy reading
-	}
-	if !ok && sign == "oxygen" {
-		_, ok = valueIn(r, "spo2")
-	}
-	return value, ok
+	return last.Reading, last.Sign != ""
 }
 
 // A Score is what a patient's latest readings add up to.
@@ -96,7 +129,9 @@ type Score struct {
 	At     int64  `json:"at"` // of the newest reading
 	// Causes are the readings that have points, or that flag the patient by themselves.
 	Causes []Reading `json:"causes,omitempty"`
-	// Partial says that a sign which the score takes has never been measured, so the true score may be higher.
+	// Unread are the latest readings that were not understood. Each flags the patient.
+	Unread []Unread `json:"unread,omitempty"`
+	// Partial says that a sign which the score takes is unread or has never been measured, so the true score may be higher.
 	Partial bool `json:"partial,omitempty"`
 	// AgeUnknown says that no age was given, so the score for the oldest patients was used.
 	AgeUnknown bool `json:"age_unknown,omitempty"`
@@ -133,7 +168,7 @@ func (t *Table) atAnyAge(readings Readings) Score {
 		score := scale.score(readings)
 		always, high = always && score.Level != "", high || score.Level == High
 		if score.Level != "" {
-			result.Level, result.Causes = Medium, score.Causes
+			result.Level, result.Causes, result.Unread = Medium, score.Causes, score.Unread
 		}
 	}
 	if always && high {
@@ -146,7 +181,11 @@ func (s *scale) score(readings Readings) Score {
 	score := Score{Name: s.name, At: readings.At()}
 	flagged := map[Level]bool{}
 	for _, sign := range Signs {
-		reading, measured := readings[sign]
+		if unread := readings[sign].Unread; unread != nil && s.bands[sign] != nil {
+			score.Unread = append(score.Unread, *unread)
+			score.Partial, flagged[Medium] = true, true
+		}
+		reading, measured := readings.scoredFor(sign)
 		if !measured {
 			score.Partial = score.Partial || s.bands[sign] != nil
 			continue

@@ -43,7 +43,7 @@ func TestTheDefaultTableAtEveryThreshold(t *testing.T) {
 		for pair := range strings.FieldsSeq(c.points) {
 			reading, want := earlywarning.Reading{Sign: c.sign}, 0
 			_, err := fmt.Sscanf(pair, "%f=%d", &reading.Value, &want)
-			score := earlywarning.TableOf("").Score(identity.Identity{Age: c.age}, earlywarning.Readings{c.sign: reading})
+			score := earlywarning.TableOf("").Score(identity.Identity{Age: c.age}, earlywarning.Readings{c.sign: {Reading: reading}})
 			if err != nil || score.Points != want || score.AgeUnknown {
 				t.Errorf("age %s, %s %s: got %+v (%v)", c.age, c.sign, pair, score, err)
 			}
@@ -74,7 +74,9 @@ func TestAFlagRestsOnTheLatestReadingOfEachSign(t *testing.T) {
 	s.Write(1, "P", "vitals", `{"systolic":120,"pulse":70,"at":%d}`, s.Now.Add(-time.Hour).UnixMilli())
 	s.Write(1, "P", "vitals", `{"systolic":"unrecordable"}`)
 	expectFlag(t, site, "NEWS2 7 high")
-	s.Write(1, "P", "vitals", `{"spo2":97}`) // on room air
+	s.Write(1, "P", "vitals", `{"spo2":97}`) // which does not say that the oxygen is off
+	expectFlag(t, site, "NEWS2 7 high")
+	s.Write(1, "P", "vitals", `{"spo2":97,"oxygen":0}`)
 	expectFlag(t, site, "NEWS2 5 medium")
 	mistaken := s.Write(1, "P", "vitals", `{"systolic":120,"pulse":70}`)
 	expectFlag(t, site, "")

@@ -4,6 +4,7 @@
 package flowsheet
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/clinic/earlywarning"
@@ -35,15 +36,13 @@ func Vitals(sets record.History, most int, who identity.Identity, table *earlywa
 		readings.Add(r)
 		score := table.Score(who, readings)
 		column := Column{At: r.At(), Cells: map[string]Cell{}}
-		for _, measure := range record.Measures {
-			for _, field := range measure.Fields {
-				if cell := cellOf(r, field, score.Causes); cell.Text != "" {
-					column.Cells[field] = cell
-				}
+		for _, sign := range record.Signs {
+			if cell := signCell(r, &sign, score); cell.Text != "" {
+				column.Cells[sign.Field] = cell
 			}
 		}
 		if len(readings) > 0 && !score.AgeUnread {
-			score.Causes = nil // the cells show them
+			score.Causes, score.Unread = nil, nil // the cells show them
 			column.Score = &score
 		}
 		columns = append(columns, column)
@@ -52,11 +51,23 @@ func Vitals(sets record.History, most int, who identity.Identity, table *earlywa
 	return columns
 }
 
-func cellOf(r *record.Record, field string, causes []earlywarning.Reading) Cell {
-	cell := Cell{Text: r.Field(field)}
+func signCell(r *record.Record, sign *record.Sign, score earlywarning.Score) Cell {
+	cell := Cell{Text: r.Quantity(sign.Field)}
+	switch value, legibility := sign.In(r); legibility {
+	case record.Readable:
+		cell.Value = &value
+		cell.Abnormal = slices.ContainsFunc(score.Causes, func(cause earlywarning.Reading) bool { return cause.Sign == sign.Field })
+	case record.Unreadable:
+		cell.Text = cmp.Or(cell.Text, record.AsWritten(r.Get(sign.Field)))
+		cell.Abnormal = slices.ContainsFunc(score.Unread, func(unread earlywarning.Unread) bool { return unread.Sign == sign.Field })
+	}
+	return cell
+}
+
+func cellOf(r *record.Record, field string) Cell {
+	cell := Cell{Text: r.Quantity(field)}
 	if value, ok := r.Number(field); ok {
 		cell.Value = &value
-		cell.Abnormal = slices.ContainsFunc(causes, func(cause earlywarning.Reading) bool { return cause.Sign == field })
 	}
 	return cell
 }

@@ -45,7 +45,7 @@ func TestAColumnsScoreCountsReadingsFromBeforeTheGrid(t *testing.T) {
 	if len(columns) != 2 || columns[0].Score.Points != p.Flag.Points || columns[1].Score.Points != 5 {
 		t.Fatalf("got %+v", columns)
 	}
-	if columns[0].Cells["pulse"].Abnormal || !columns[1].Cells["pulse"].Abnormal || columns[1].Cells["temp"] != (flowsheet.Cell{Text: "warm"}) {
+	if columns[0].Cells["pulse"].Abnormal || !columns[1].Cells["pulse"].Abnormal || columns[1].Cells["temp"] != (flowsheet.Cell{Text: "warm", Abnormal: true}) {
 		t.Errorf("got %+v", columns)
 	}
 }

@@ -18,7 +18,7 @@ type result struct{ test, text string }
 
 func resultsIn(r *record.Record) (results []result) {
 	for _, test := range commonTests {
-		results = append(results, result{test, r.Field(test)})
+		results = append(results, result{test, r.Quantity(test)})
 	}
 	results = append(results, result{r.Field("test"), r.Field("result")})
 	return slices.DeleteFunc(results, func(one result) bool { return one.text == "" })

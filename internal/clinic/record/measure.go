@@ -1,9 +1,6 @@
 package record
 
 import (
-	"bytes"
-	"slices"
-
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
@@ -30,21 +27,13 @@ var Measures = []Measure{
 
 // In gives the reading that a record has, or nothing. Half a blood pressure shows which half it is.
 func (m Measure) In(r *Record) string {
-	if !m.mayBeIn(r) {
-		return ""
-	}
 	if len(m.Fields) == 1 {
-		return r.Field(m.Fields[0])
+		return r.Quantity(m.Fields[0])
 	}
-	systolic := r.Field(m.Fields[0])
-	diastolic := r.Field(m.Fields[1])
+	systolic := r.Quantity(m.Fields[0])
+	diastolic := r.Quantity(m.Fields[1])
 	if systolic == "" && diastolic != "" {
 		systolic = "?"
 	}
 	return words.Joined("/", systolic, diastolic)
-}
-
-// mayBeIn is a quick test, for a sign that a long chart has never had.
-func (m Measure) mayBeIn(r *Record) bool {
-	return slices.ContainsFunc(m.Fields, func(field string) bool { return bytes.Contains(r.Body, []byte(field)) })
 }

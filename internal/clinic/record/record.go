@@ -20,7 +20,7 @@ func (r *Record) Number(path string) (n float64, ok bool) { return NumberOf(r.Ge
 
 // NumberOf reads a value as a number, which may be written as text.
 func NumberOf(v gjson.Result) (n float64, ok bool) {
-	if v.Type == gjson.Number && !math.IsInf(v.Num, 0) {
+	if v.Type == gjson.Number && math.Abs(v.Num) <= words.LargestNumber {
 		return v.Num, true
 	}
 	written := Text(v)
@@ -52,8 +52,7 @@ type Record struct {
 	copied     bool           // its phone's other boots may have been on another device
 	unheard    []event.Term   // those that an undated outside write's server had not heard of
 	boot       int            // the BootOrder of one that is not stamped
-	odd        oddFields      // once searched
-	searched   bool
+	odd        oddFields
 	index      *fieldIndex // while it is read Closely
 	Refiled    string      `json:"-"` // the patient that a split gave it to
 	keyed      string      // its band, once worked out
@@ -90,6 +89,9 @@ func (r *Record) Field(paths ...string) string {
 	}
 	return ""
 }
+
+// Quantity is Field for an amount or a reading, which colleagues must be able to read whatever their script.
+func (r *Record) Quantity(path string) string { return words.PlainNumbers(r.Field(path)) }
 
 // Get gives the value at a path in the body.
 func (r *Record) Get(path string) gjson.Result {

@@ -1,11 +1,9 @@
 package record
 
 import (
-	"bytes"
 	"strings"
 	"unicode"
 
-	"github.com/tidwall/gjson"
 	"golang.org/x/text/unicode/norm"
 
 	"lifeboat/internal/clinic/words"
@@ -79,55 +77,3 @@ func Folded(entity event.Entity) bool {
 
 // KindOf gives a kind as it was meant: "Drug Dose" is KindDose. Any other kind is given as it was written.
 func KindOf(written string) string { return KnownKinds.meant(written) }
-
-// oddFields are the fields of a body by their plain names, if any is not named as the manual names them.
-type oddFields map[string]gjson.Result
-
-func oddFieldsOf(body []byte) oddFields {
-	if !mayHaveOddName(body) {
-		return nil
-	}
-	odd := oddFields{}
-	gjson.ParseBytes(body).ForEach(func(name, value gjson.Result) bool {
-		odd[event.PlainName(name.Str)] = value
-		return true
-	})
-	return odd
-}
-
-// mayHaveOddName looks at what comes before each colon, which is much quicker than parsing. Nearly no body has one.
-func mayHaveOddName(body []byte) bool {
-	usual := func(c byte) bool { return 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '_' }
-	for {
-		before, rest, found := bytes.Cut(body, []byte(":"))
-		if !found {
-			return false
-		}
-		end := len(before) - 1
-		for end >= 0 && before[end] <= ' ' {
-			end--
-		}
-		if end >= 0 && before[end] == '"' {
-			start := end - 1
-			for start >= 0 && usual(before[start]) {
-				start--
-			}
-			if start < 0 || before[start] != '"' {
-				return true
-			}
-		}
-		body = rest
-	}
-}
-
-// oddField finds a field that is named in another case or with other separators, as "Blood Group" is for blood_group.
-func (r *Record) oddField(name string) gjson.Result {
-	if !r.searched {
-		r.odd = oddFieldsOf(r.Body)
-		r.searched = true
-	}
-	if r.odd == nil {
-		return gjson.Result{}
-	}
-	return r.odd[event.PlainName(name)]
-}

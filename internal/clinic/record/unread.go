@@ -47,10 +47,7 @@ func (r *Record) UnreadTime() string {
 
 // Misfit gives a field as it was written, if it is not in its form.
 func (r *Record) Misfit(f Form) string {
-	if !bytes.Contains(r.Body, []byte(f.Field+`"`)) && !r.oddField(f.Field).Exists() { // which is quicker than parsing
-		return ""
-	}
-	if v := r.Get(f.Field); !f.Fits(v) {
+	if v := r.Get(f.Field); v.Exists() && !f.Fits(v) {
 		return AsWritten(v)
 	}
 	return ""

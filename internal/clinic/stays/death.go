@@ -132,7 +132,7 @@ func SuggestsLife(s record.Site, r *record.Record) bool {
 		return Category(r) != "black"
 	case record.KindVitals:
 		return slices.ContainsFunc([]string{"pulse", "systolic", "resp"}, func(sign string) bool {
-			n, _ := r.Number(sign)
+			n, _ := record.SignOf(sign).In(r)
 			return n > 0
 		})
 	case record.KindOrder:

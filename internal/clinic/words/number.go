@@ -1,6 +1,7 @@
 package words
 
 import (
+	"math"
 	"strconv"
 	"strings"
 	"unicode"
@@ -12,6 +13,8 @@ const (
 	// Digits are those of the Latin script.
 	Digits  = "0123456789"
 	numeral = Digits + ".,٫"
+	// LargestNumber is the most that is read as a number. Sums and products of such numbers stay finite.
+	LargestNumber = 1e50
 )
 
 var toPoint = strings.NewReplacer(",", ".", "٫", ".")
@@ -59,7 +62,7 @@ func ParseNumber(typed string) (float64, error) {
 		return 0, phrase.Error("number.chooseOne", "doubt", doubt)
 	}
 	n, err := strconv.ParseFloat(toPoint.Replace(plain), 64)
-	if err != nil {
+	if err != nil || math.Abs(n) > LargestNumber {
 		return 0, phrase.Error("number.tooLarge", "typed", typed)
 	}
 	return n, nil
@@ -75,12 +78,34 @@ func Ambiguity(text string) phrase.Phrase {
 	if found == "" {
 		return ""
 	}
-	whole, fraction, _ := strings.Cut(toPoint.Replace(found), ".")
-	small := strings.TrimSuffix(strings.TrimRight(whole+"."+fraction, "0"), ".")
-	if len(small) == len(found) {
-		small += "0" // so that there is a way to type it
+	decimal := toPoint.Replace(found)
+	return phrase.Say("number.twoWays", "typed", found, "small", asFraction(decimal), "large", strings.Replace(decimal, ".", "", 1))
+}
+
+// asFraction writes a number with a decimal point so that it cannot be taken for thousands.
+func asFraction(decimal string) string {
+	if twoWays(decimal) == "" {
+		return decimal
 	}
-	return phrase.Say("number.twoWays", "typed", found, "small", small, "large", whole+fraction)
+	if shorter := strings.TrimSuffix(strings.TrimRight(decimal, "0"), "."); shorter != decimal {
+		return shorter
+	}
+	return decimal + "0"
+}
+
+// PlainNumbers writes the numbers in some text with the digits 0 to 9, and a point for the Arabic decimal mark.
+// To someone who does not read Arabic, its zero looks like a point, and its five like a zero.
+func PlainNumbers(text string) string {
+	var done strings.Builder
+	for rest := PlainDigits(text); ; {
+		before, after, found := strings.Cut(rest, "٫")
+		if !found {
+			return done.String() + rest
+		}
+		start, end := len(strings.TrimRight(before, Digits)), len(rest)-len(strings.TrimLeft(after, Digits))
+		done.WriteString(rest[:start] + asFraction(toPoint.Replace(rest[start:end])))
+		rest = rest[end:]
+	}
 }
 
 // PlainDigits puts every script's digits as 0 to 9. It drops the invisible marks that right-to-left keyboards add.

@@ -75,11 +75,11 @@ func (p *Phone) asAuthored(w event.Write) (event.Write, error) {
 // withCarer names the carer who is signed in as the giver of the care, or as its recorder if the body names another giver.
 func (p *Phone) withCarer(w event.Write) (event.Write, error) {
 	user := p.User()
-	if !user.SignedIn || namesAsWriter(w.Body, user) || gjson.GetBytes(w.Body, "recorder").Exists() {
+	if !user.SignedIn || namesAsWriter(w.Body, user) || event.BodyField(w.Body, "recorder").Exists() {
 		return w, nil
 	}
 	field := "by"
-	if gjson.GetBytes(w.Body, field).Exists() {
+	if event.BodyField(w.Body, field).Exists() {
 		field = "recorder"
 	}
 	w.Body = withField(w.Body, field, user.Name)
@@ -98,7 +98,7 @@ func withField(object []byte, name, value string) []byte {
 
 // namesAsWriter reports whether a body says that a user typed it in.
 func namesAsWriter(body []byte, user User) bool {
-	writer := cmp.Or(gjson.GetBytes(body, "recorder").Str, gjson.GetBytes(body, "by").Str)
+	writer := cmp.Or(event.BodyField(body, "recorder").Str, event.BodyField(body, "by").Str)
 	return roster.CarerKey(writer) == roster.CarerKey(user.Name)
 }
 

@@ -63,7 +63,7 @@ func Encrypt(w event.Write, keys []roster.NoteKey, context string) (event.Write,
 		salt := sum[:saltBytes]
 		body := map[string]any{"encrypted": site.Key.Derive('E', salt).Encrypt(slices.Clone(salt), w.Body)}
 		for _, field := range shown {
-			if value := gjson.GetBytes(w.Body, field); value.Exists() {
+			if value := event.BodyField(w.Body, field); value.Exists() {
 				body[field] = json.RawMessage(value.Raw)
 			}
 		}
@@ -127,7 +127,7 @@ func OpenWith(e *event.Event, key trust.SharedKey) (Note, error) {
 
 // Names reports whether the note is for a carer, or is by them.
 func (n Note) Names(carer string) bool {
-	named := append(gjson.GetManyBytes(n.Body, "by", "recorder"), gjson.GetBytes(n.Body, "for").Array()...)
+	named := append(event.BodyField(n.Body, "for").Array(), event.BodyField(n.Body, "by"), event.BodyField(n.Body, "recorder"))
 	return slices.ContainsFunc(named, func(name gjson.Result) bool {
 		return name.Str != "" && roster.CarerKey(name.Str) == roster.CarerKey(carer)
 	})

@@ -1387,7 +1387,11 @@ components:
             causes:
               type: array
               items: { type: object, properties: { sign: { type: string }, value: { type: number }, at: { type: integer, format: int64 } } }
-            partial: { type: boolean, description: A sign that the score takes has not been measured. }
+            unread:
+              type: array
+              description: The latest readings that were not understood. Each flags the patient.
+              items: { type: object, properties: { sign: { type: string }, written: { type: string }, at: { type: integer, format: int64 } } }
+            partial: { type: boolean, description: A sign that the score takes is unread or has not been measured. }
             age_unknown: { type: boolean }
             age_unread: { type: boolean, description: "The age was not understood, so there are no points." }
         no_known_allergies: { type: boolean }

@@ -9,16 +9,10 @@ import (
 
 // R4 requires vital signs to follow its profiles for them, which fix these codes and units.
 const (
-	loinc = "http://loinc.org"
-	ucum  = "http://unitsofmeasure.org"
+	loinc        = "http://loinc.org"
+	ucum         = "http://unitsofmeasure.org"
+	pressureUnit = "mm[Hg]"
 )
-
-// A measure is one number of a vitals event. One with no unit is a score.
-type measure struct {
-	field string
-	code  any
-	unit  string
-}
 
 var (
 	vitalSigns    = fixed(list{coded(hl7+"observation-category", "vital-signs")})
@@ -26,16 +20,15 @@ var (
 	bloodPressure = coded(loinc, "85354-9")
 	unknown       = coded(hl7+"data-absent-reason", "unknown")
 
-	signs = []measure{
-		{"pulse", coded(loinc, "8867-4"), "/min"},
-		{"resp", coded(loinc, "9279-1"), "/min"},
-		{"spo2", coded(loinc, "2708-6"), "%"},
-		{"temp", coded(loinc, "8310-5"), "Cel"},
-		{"weight", coded(loinc, "29463-7"), "kg"},
-	}
-	pressures = []measure{{"systolic", coded(loinc, "8480-6"), "mm[Hg]"}, {"diastolic", coded(loinc, "8462-4"), "mm[Hg]"}}
-	scores    = []measure{{"gcs", coded(loinc, "9269-2"), ""}, {"pain", coded(loinc, "72514-3"), ""}}
+	// A sign has an observation of its own, unless it is half of a blood pressure or is a score.
+	pressures = signsWhere(func(s record.Sign) bool { return s.UCUM == pressureUnit })
+	scores    = signsWhere(func(s record.Sign) bool { return s.UCUM == "" })
+	signs     = signsWhere(func(s record.Sign) bool { return s.UCUM != pressureUnit && s.UCUM != "" })
 )
+
+func signsWhere(wanted func(record.Sign) bool) []record.Sign {
+	return slices.DeleteFunc(slices.Clone(record.Signs), func(s record.Sign) bool { return !wanted(s) })
+}
 
 // vitals gives a panel, which has the event's id and its scores, and then an observation of each sign.
 func vitals(r *record.Record, chart *notes) []object {
@@ -47,8 +40,8 @@ func vitals(r *record.Record, chart *notes) []object {
 	category := member{"category", vitalSigns}
 	var members []object
 	for _, m := range signs {
-		if value, ok := m.value(r); ok {
-			members = append(members, observation("."+m.field, category, member{"code", m.code}, value))
+		if value, ok := signValue(m, r); ok {
+			members = append(members, observation("."+m.Field, category, member{"code", coded(loinc, m.LOINC)}, value))
 		}
 	}
 	if parts := components(r, pressures); parts.value != nil {
@@ -61,11 +54,12 @@ func vitals(r *record.Record, chart *notes) []object {
 	return append([]object{whole}, members...)
 }
 
-// value gives a measure's number or, with false, says that it is not known.
-func (m measure) value(r *record.Record) (_ member, known bool) {
-	switch n, ok := r.Number(m.field); {
-	case ok && m.unit != "":
-		return member{"valueQuantity", object{{"value", n}, {"unit", m.unit}, {"system", ucum}, {"code", m.unit}}}, true
+// signValue gives a sign's number or, with false, says that it is not known.
+func signValue(m record.Sign, r *record.Record) (_ member, known bool) {
+	n, legibility := m.In(r)
+	switch ok := legibility == record.Readable; {
+	case ok && m.UCUM != "":
+		return member{"valueQuantity", object{{"value", n}, {"unit", m.UCUM}, {"system", ucum}, {"code", m.UCUM}}}, true
 	case ok && n == math.Trunc(n) && math.Abs(n) <= math.MaxInt32:
 		return member{"valueInteger", int(n)}, true
 	}
@@ -73,12 +67,12 @@ func (m measure) value(r *record.Record) (_ member, known bool) {
 }
 
 // components gives all of some measures, unless none is known.
-func components(r *record.Record, measures []measure) member {
+func components(r *record.Record, measures []record.Sign) member {
 	parts := list{}
 	some := false
 	for _, m := range measures {
-		value, known := m.value(r)
-		parts = append(parts, object{{"code", m.code}, value})
+		value, known := signValue(m, r)
+		parts = append(parts, object{{"code", coded(loinc, m.LOINC)}, value})
 		some = some || known
 	}
 	return member{"component", when(some, parts)}

@@ -5,7 +5,8 @@ import { dotted, when } from "../words.js";
 /** @import { Score, Summary } from "../types.js" */
 
 /** @param {Score} score */
-function headline({ level, name, points, partial, age_unread }) {
+function headline({ level, name, points, partial, age_unread, causes, unread }) {
+  if (unread && !causes) return t(`flag.${level}`, { score: t("flag.sign_unread") });
   if (age_unread) return t(`flag.${level}`, { score: t("flag.age_unread") });
   const score = t(partial ? "flag.partial_score" : "flag.score", { name, points });
   // A child's GCS flags them and adds no points. A score of 0 beside that flag would read as reassurance.
@@ -16,12 +17,14 @@ function headline({ level, name, points, partial, age_unread }) {
  * The readings behind a score. One that is older than the rest has its own time.
  * @param {Score} score
  */
-function causes({ causes = [], at, age_unknown }) {
+function reasons({ causes = [], unread = [], at, age_unknown }) {
   const readings = causes.map((cause) => {
     const reading = t("chart.sign", { name: t(`flag.sign.${cause.sign}`), value: cause.value });
     return when(cause.at) === when(at) ? reading : t("chart.signs_at", { readings: reading, time: when(cause.at) });
   });
-  return dotted(say(readings), when(at), age_unknown && t("flag.age_unknown"));
+  const written = unread.map((sign) => t("chart.sign", { name: t(`flag.sign.${sign.sign}`), value: sign.written }));
+  const notUnderstood = written.length > 0 && t("engine.record.notUnderstood", { value: say(written) });
+  return dotted(say(readings), notUnderstood, when(at), age_unknown && t("flag.age_unknown"));
 }
 
 /**
@@ -29,11 +32,11 @@ function causes({ causes = [], at, age_unknown }) {
  * @param {Pick<Summary, "flag">} patient
  */
 export const flagLine = ({ flag }) =>
-  flag && h("small", { class: "flag", "data-level": flag.level }, h("strong", {}, headline(flag)), causes(flag));
+  flag && h("small", { class: "flag", "data-level": flag.level }, h("strong", {}, headline(flag)), reasons(flag));
 
 /**
  * For the head of a chart.
  * @param {Summary} patient
  */
 export const flagCard = ({ flag }) =>
-  flag && h("p", { class: "flag", "data-level": flag.level }, h("strong", {}, headline(flag)), causes(flag));
+  flag && h("p", { class: "flag", "data-level": flag.level }, h("strong", {}, headline(flag)), reasons(flag));

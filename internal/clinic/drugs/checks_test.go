@@ -1,0 +1,157 @@
+package drugs_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/service/english"
+)
+
+func TestEachAllergyInOneBoxIsCheckedOrSaidNotToBe(t *testing.T) {
+	for _, c := range []struct{ allergy, drug, want string }{
+		{"penicillin, anti-inflammatories", "ibuprofen", "was not recognised"},
+		{"penicillin and asprin", "aspirin", "was not recognised"},
+		{"penicillin asprin", "aspirin", "was not recognised"},
+		{"penicillin/ASA", "aspirin", "was not recognised"},
+		{"latex + asprin", "aspirin", "was not recognised"},
+		{"penicillin, sulfate", "co-trimoxazole", "was not recognised"},
+		{"pénicilline, AINS", "kétorolac", "was not recognised"},
+		{"بنسلين وأسبرين", "aspirin", "was not recognised"},
+		{"penicillin and aspirin", "ibuprofen", "same class"},
+		{"penicillin and aspirin", "ketamine", ""},
+		{"Penicillin (severe rash), latex", "morphine", ""},
+		{"sulfa drugs; NSAIDs", "Paracetamol 1 g IV", ""},
+		{"local anaesthetics", "morphine", ""},
+	} {
+		w := newWard(t)
+		w.write("allergy", `{"substance":%q}`, c.allergy)
+		w.warns(c.want, "drug_order", `{"drug":%q,"note":%q}`, c.drug, c.allergy)
+	}
+}
+
+func TestListingADrugSaysNothingOfItsClass(t *testing.T) {
+	for _, c := range []struct{ allergy, drug, want string }{
+		{"ceftriaxone", "cefpodoxime", "in no class"},
+		{"cefadroxil", "Vantin", "in no class"},
+		{"cefpodoxime", "ceftriaxone", "was not recognised"},
+		{"cefpodoxime", "Vantin", "llergic"},
+		{"cefpodoxime", "ketamine", ""},
+		{"latex", "cefpodoxime", ""},
+		{"ceftriaxone", "Sevredol", ""},
+		{"ceftriaxone", "Aleve", ""},
+	} {
+		w := newWard(t)
+		w.table = "cefpodoxime: vantin | 400 mg\ncefadroxil\nmorphine: sevredol\nnaproxen: aleve"
+		w.write("allergy", `{"substance":%q}`, c.allergy)
+		w.warns(c.want, "drug_order", `{"drug":%q,"dose":"1 mg","note":%q}`, c.drug, c.allergy)
+	}
+}
+
+func TestAMaximumHoldsHoweverItsDrugIsWritten(t *testing.T) {
+	for _, c := range []struct{ rows, drug, route, want string }{
+		{"morphine | 10 mg", "Morphine inj", "", "is over"},
+		{"morphine | 10 mg", "sulfato de morfina", "", "is over"},
+		{"morphine | 10 mg", "IV morphine 10mg/ml", "", "is over"},
+		{"morphine | 10 mg", "morphine retard", "", "is over"},
+		{"morphine | 200 mg", "morphine cyclizine", "", "was not recognised"},
+		{"benzylpenicillin | 10 mg", "penicillin", "", "was not recognised"},
+		{"epinephrine (adrenaline) | 1 mg", "adrenalina", "", "is over"},
+		{"Ketamine inj. | 20 mg", "ketamine", "", "is over"},
+		{"morphine IV | 10 mg", "morphine", "IV", "is over"},
+		{"morphine (adults) | 10 mg", "morphine", "", "10 mg (morphine (adults))"},
+		{"morphine | 10 mg\nmorphine MR", "morphine MR", "", "is over"},
+		{"morphine IV | 10 mg\nmorphine oral | 100 mg", "morphine", "oral", ""},
+		{"morphine IV | 10 mg\nmorphine oral | 100 mg", "morphine oral", "", ""},
+		{"morphine | 10 mg\nmorphine MR | 100 mg", "Morphine MR tablets", "", ""},
+		{"lidocaine | 200 mg", "Lidocaine 2% inj", "", ""},
+	} {
+		w := newWard(t)
+		w.table = c.rows
+		for _, kind := range []string{"drug_order", "drug_dose"} {
+			w.warns(c.want, kind, `{"drug":%q,"route":%q,"dose":"100 mg","note":%q}`, c.drug, c.route, c.rows)
+		}
+	}
+}
+
+func TestAnOrdersDailyMaximumHoldsForEveryDoseOfItsDrug(t *testing.T) {
+	w := newWard(t)
+	order := w.write("drug_order", `{"drug":"morphine","dose":"5 mg","route":"IV","shape":"as_needed","max_daily":"10 mg"}`)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.wait(5 * time.Hour)
+	w.warns("", "drug_dose", `{"drug":"morphine","dose":"5 mg","order":"none"}`)
+	w.write("drug_dose", `{"drug":"Morphine inj","dose":"5 mg","order":"none"}`)
+	w.wait(5 * time.Hour)
+	w.expect("the doses that count", len(w.chart().Orders[0].RecentDoses), 2)
+	second := w.write("drug_order", `{"drug":"morfina","dose":"5 mg"}`)
+	for _, way := range []string{`"order":"none"`, `"route":"IM"`, `"order":"` + second.String() + `"`} {
+		w.warns("15 mg in 24 hours", "drug_dose", `{"drug":"morphine","dose":"5 mg",%s}`, way)
+	}
+}
+
+func TestAWordForASaltMatchesNoAllergy(t *testing.T) {
+	for allergy, drug := range map[string]string{
+		"ácido acetilsalicílico": "ácido tranexámico", "ацетилсаліцилова кислота": "транексамова кислота",
+		"حمض أسيتيل الساليسيليك": "حمض الترانيكساميك", "sulfamidas": "sulfato de magnesio", "chlorhydrate de tramadol": "chlorhydrate de kétamine",
+	} {
+		w := newWard(t)
+		w.write("allergy", `{"substance":%q}`, allergy)
+		w.write("drug_order", `{"drug":%q}`, drug)
+		w.expect(drug, w.alerts(), "")
+		w.write("drug_order", `{"drug":%q}`, allergy)
+		w.expect(allergy, w.alerts(), "allergy")
+	}
+}
+
+func TestADenialIsUnderstoodInEachOfTheAppsLanguages(t *testing.T) {
+	denials := []string{"Aucune", "ninguna", "Немає", "لا يوجد", "Pas d’allergie connue."}
+	files, _ := filepath.Glob("../../../web/languages/*/engine.json")
+	if len(files) == 0 {
+		t.Fatal("no language was found")
+	}
+	for _, file := range files {
+		var messages map[string]string
+		text, _ := os.ReadFile(file)
+		if err := json.Unmarshal(text, &messages); err != nil {
+			t.Fatal(err)
+		}
+		denials = append(denials, messages["engine.allergy.none"])
+	}
+	for _, denial := range denials {
+		w := newWard(t)
+		w.write("allergy", `{"substance":%q}`, denial)
+		w.expect(denial, w.chart().NoKnownAllergies, true)
+	}
+}
+
+func TestAHugeDoseLeavesItsChartReadable(t *testing.T) {
+	w := newWard(t)
+	order := w.write("drug_order", `{"drug":"paracetamol","dose":"1 g","shape":"as_needed","max_daily":"4 g"}`)
+	w.write("drug_dose", `{"order":%q,"dose":"1%s g"}`, order, strings.Repeat("0", 306))
+	if _, err := json.Marshal(w.chart()); err != nil {
+		t.Error(err)
+	}
+	w.warns("not checked against", "drug_dose", `{"order":%q}`, order)
+}
+
+func TestADoseInArabicDigitsIsShownInTheDigitsThatEveryoneReads(t *testing.T) {
+	for typed, want := range map[string]string{"٠٫١٥ mg": "0.15 mg", "١٫٢٥٠ mg": "1.25 mg", "١٫١٢٥ mg": "1.1250 mg", "٢٫٥-٧٫٥ mg": "2.5-7.5 mg"} {
+		w := newWard(t)
+		w.write("drug_order", `{"drug":"morphine","dose":%q}`, typed)
+		p := w.chart()
+		w.expect(typed, p.Orders[0].Dose, want)
+		w.expect("the order's line has it", strings.Contains(english.Of(p.Orders[0].Text), want), true)
+	}
+}
+
+func TestADoseWithinItsOrdersRangeDrawsNoWarning(t *testing.T) {
+	w := newWard(t)
+	order := w.write("drug_order", `{"drug":"morphine","dose":"2.5-5 mg"}`)
+	w.warns("", "drug_dose", `{"order":%q,"dose":"5 mg"}`, order)
+	w.warns("", "drug_dose", `{"order":%q,"dose":"2500 mcg"}`, order)
+	w.warns("The order is for", "drug_dose", `{"order":%q,"dose":"6 mg"}`, order)
+	w.warns("The order is for", "drug_dose", `{"order":%q,"dose":"2 mg"}`, order)
+}

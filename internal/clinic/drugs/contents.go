@@ -1,0 +1,100 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"lifeboat/internal/clinic/words"
+)
+
+// contents says what a table makes of each word of a name. A check is passed only if it has accounted for every word:
+// knowing the penicillin of "penicillin and asprin" says nothing of the rest.
+type contents struct {
+	drugs []string // the keys of the listed drugs that the name has, as "Morphine inj" has morphine
+	rest  []string // the words that are neither of those drugs nor qualifiers
+}
+
+// qualifiers say which salt or form of a drug is meant, or only join other words. Routes and amounts are qualifiers too.
+var qualifiers = slices.Concat(fillers, spellings(
+	"inj injectable tab tabs cap caps capsule capsules amp ampoule vial solution syrup suspension powder infusion bolus of for to or "+
+		"acide chlorhydrate sodique potassique comprimé comprimés gélule sirop allergie médicament médicaments et ou de du d à au aux le la les l "+
+		"ácido sulfato clorhidrato fosfato citrato acetato tartrato maleato sodio sódico sódica potasio potásico potásica "+
+		"inyectable inyección comprimido comprimidos jarabe alergia medicamento medicamentos y o a al el los las "+
+		"кислота сульфат гідрохлорид фосфат цитрат ацетат тартрат малеат натрію калію розчин таблетки алергія і й та на "+
+		"حمض سلفات كبريتات هيدروكلوريد فوسفات سيترات أسيتات صوديوم الصوديوم بوتاسيوم البوتاسيوم حقن حقنة أقراص شراب حساسية من و"))
+
+func isQualifier(word string) bool {
+	unit := strings.TrimLeft(word, words.Digits)
+	return slices.Contains(qualifiers, word) || routeCodes[word] != "" || units[singular(unit)] != amount{}
+}
+
+// A listing is one name of a listed drug.
+type listing struct {
+	words []string
+	key   string
+}
+
+// contentsOf finds the listed drugs in a name. Longer names come first, so amoxicillin-clavulanate is not amoxicillin.
+func (t *Table) contentsOf(written string) (found contents) {
+	left := map[string]bool{}
+	var candidates []listing
+	for _, word := range spellings(written) {
+		if !left[word] {
+			left[word] = true
+			candidates = append(candidates, t.listings[word]...)
+			found.rest = append(found.rest, word)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b listing) int { return cmp.Compare(len(b.words), len(a.words)) })
+	for _, c := range candidates {
+		if slices.ContainsFunc(c.words, func(word string) bool { return !left[word] }) {
+			continue
+		}
+		for _, word := range c.words {
+			delete(left, word)
+		}
+		if !slices.Contains(found.drugs, c.key) {
+			found.drugs = append(found.drugs, c.key)
+		}
+	}
+	found.rest = slices.DeleteFunc(found.rest, func(word string) bool { return !left[word] || isQualifier(word) })
+	return found
+}
+
+// mayNameSubstance is false of numbers, and of initials such as the MR of "morphine MR".
+func mayNameSubstance(word string) bool {
+	const shortest = 3
+	return utf8.RuneCountInString(word) >= shortest && !words.Only(word, words.Digits)
+}
+
+// identified reports whether the name is of listed drugs and nothing else, so that every maximum for it can be found.
+func (c contents) identified() bool {
+	return len(c.drugs) > 0 && !slices.ContainsFunc(c.rest, mayNameSubstance)
+}
+
+// classed reports whether the table can say, of all that a name has, which classes it is in. Some words may be passed over.
+// It can say that of a built-in drug, even one in no class. A drug that a site has only listed could be in any.
+func (t *Table) classed(n *name, passedOver []string) bool {
+	all := slices.Clone(n.rest)
+	for _, key := range n.drugs {
+		all = append(all, t.newWords[key]...)
+	}
+	unplaced := func(word string) bool {
+		return mayNameSubstance(word) && !slices.Contains(passedOver, word) && !n.hasClassBy(word)
+	}
+	knowsSome := len(n.drugs)+len(n.classes) > 0 || slices.ContainsFunc(all, func(word string) bool { return slices.Contains(passedOver, word) })
+	return knowsSome && !slices.ContainsFunc(all, unplaced)
+}
+
+// hasClassBy reports whether a word of the name is one by which it is in a class.
+func (n *name) hasClassBy(word string) bool {
+	alone := name{words: []string{word}}
+	return slices.ContainsFunc(n.classWords, alone.mentions)
+}
+
+// shares reports whether two names have a substance in common.
+func (n *name) shares(other *name) bool {
+	return slices.ContainsFunc(n.counted, func(key string) bool { return slices.Contains(other.counted, key) })
+}
