@@ -63,11 +63,3 @@ func signCell(r *record.Record, sign *record.Sign, score earlywarning.Score) Cel
 	}
 	return cell
 }
-
-func cellOf(r *record.Record, field string) Cell {
-	cell := Cell{Text: r.Quantity(field)}
-	if value, ok := r.Number(field); ok {
-		cell.Value = &value
-	}
-	return cell
-}
