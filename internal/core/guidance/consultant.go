@@ -54,7 +54,7 @@ func NewConsultant(h *history.History, offers *Offers, trove *Trove) *Consultant
 // reconsider goes over to a snapshot of the trove's, if one covers more of what is missing and its signer is not revoked.
 func (c *Consultant) reconsider() {
 	best := c.trove.best(func(s *taken) bool { return !s.guide.Revoked(c.history.Roster) })
-	if lacking := c.trove.lacking(); covered(lacking, best.guide) > covered(lacking, c.guide) {
+	if len(best.stored) > 0 && c.trove.covered(best.guide) > c.trove.covered(c.guide) {
 		c.guide = c.guide.Join(best.guide)
 		c.taken.Snapshot, c.taken.Sections = best.span, best.seen
 	}

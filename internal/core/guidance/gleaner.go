@@ -29,10 +29,10 @@ func NewGleaner(h *history.History, offers *Offers, trove *Trove) *Gleaner {
 	return &Gleaner{history: h, offers: offers, trove: trove}
 }
 
-// unseen is the sections of a phone's snapshot that have not been looked at, if that reaches any of some positions.
-func (g *Gleaner) unseen(phone *clients.Client, lacking event.Spans) directory.Holding {
+// unseen is the sections of a phone's snapshot that have not been looked at, if that reaches the first missing entries.
+func (g *Gleaner) unseen(phone *clients.Client, lacking event.Span) directory.Holding {
 	has, given := g.offers.Of(phone), g.given.Of(phone)
-	if len(lacking) == 0 || len(has.Snapshot) != 1 || has.Signer == g.history.Term() || has.Snapshot[0].Last().Before(lacking[0].First()) {
+	if !lacking.Valid() || len(has.Snapshot) != 1 || has.Signer == g.history.Term() || has.Snapshot[0].Last().Before(lacking.First()) {
 		return directory.Holding{}
 	}
 	seen := g.trove.named(has.Snapshot, has.Signer).seen
@@ -44,8 +44,8 @@ func (g *Gleaner) unseen(phone *clients.Client, lacking event.Spans) directory.H
 
 // Seek is a phone whose snapshot may have missing entries that no other has brought, or nil.
 func (g *Gleaner) Seek(among []*clients.Client) (best *clients.Client, wanted directory.Holding) {
-	lacking := g.trove.lacking()
-	if len(lacking) == 0 {
+	lacking := g.trove.firstLacking()
+	if !lacking.Valid() {
 		return nil, wanted
 	}
 	for _, c := range among {
@@ -61,7 +61,7 @@ func (g *Gleaner) Seek(among []*clients.Client) (best *clients.Client, wanted di
 
 // Wanted is what Seek would want of one phone, even if that has been asked in vain.
 func (g *Gleaner) Wanted(phone *clients.Client) (wanted directory.Holding, _ bool) {
-	wanted = g.unseen(phone, g.trove.lacking())
+	wanted = g.unseen(phone, g.trove.firstLacking())
 	return wanted, wanted.Sections != 0
 }
 
@@ -132,8 +132,7 @@ func (g *Gleaner) Found(phone *clients.Client) (_ event.Spans, known bool) {
 // Preserve reports whether a phone's room for a snapshot is needed for an old one, and gives that if the phone lacks it.
 // The server's own would have none of the missing entries, and the next server would find them nowhere.
 func (g *Gleaner) Preserve(phone *clients.Client) (lacked []directory.Part, needed bool) {
-	atRisk := g.trove.atRisk()
-	precious := func(of *taken) bool { return of.guide.Snapshot().HasAny(atRisk) }
+	precious := g.trove.precious
 	has := g.offers.Of(phone)
 	if _, unseen := g.Wanted(phone); unseen || g.unpacking > 0 || precious(g.trove.named(has.Snapshot, has.Signer)) {
 		return nil, true

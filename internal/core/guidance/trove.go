@@ -88,9 +88,8 @@ func (of *taken) add(s section) {
 
 // keep stores those of some sections that cover anything missing.
 func (t *Trove) keep(sections []section) {
-	lacking := t.lacking()
 	for _, s := range sections {
-		if of, fresh := t.see(s.part.Name); fresh && covered(lacking, s.guide) > 0 {
+		if of, fresh := t.see(s.part.Name); fresh && t.covered(s.guide) > 0 {
 			t.relics.keep(s.part)
 			of.add(s)
 			t.additions++
@@ -98,15 +97,23 @@ func (t *Trove) keep(sections []section) {
 	}
 }
 
-// lacking is the positions whose entries are not here in full.
-func (t *Trove) lacking() event.Spans {
+// firstLacking is a stretch of one page in which the first missing entry lies. It is not valid if none is missing.
+func (t *Trove) firstLacking() event.Span {
 	h := t.history
-	notWhole := h.Extent.Minus(h.Runs.Holdings().Whole)
-	return notWhole.Minus(h.Ledger.Held(notWhole))
+	for piece := range h.Extent.Minus(h.Runs.Holdings().Whole).ByPage() {
+		if h.Ledger.CountHeld(event.Spans{piece}) < piece.Len() {
+			return piece
+		}
+	}
+	return event.Span{}
 }
 
-// covered is how many of some positions a guide's snapshot covers.
-func covered(set event.Spans, g directory.Guide) int { return g.Snapshot().Covers.Intersect(set).Len() }
+// covered is how many missing entries a guide's snapshot covers.
+func (t *Trove) covered(g directory.Guide) int {
+	h := t.history
+	set := g.Snapshot().Covers.Intersect(h.Extent).Minus(h.Runs.Holdings().Whole)
+	return set.Len() - h.Ledger.CountHeld(set)
+}
 
 // best is the snapshot that passes a test and covers most of what is missing, or else has most charts. It is blank if none does.
 func (t *Trove) best(test func(*taken) bool) *taken {
@@ -115,9 +122,8 @@ func (t *Trove) best(test func(*taken) bool) *taken {
 		return &taken{}
 	}
 	return slices.MaxFunc(candidates, func(a, b *taken) int {
-		lacking := t.lacking()
 		return cmp.Or(
-			covered(lacking, a.guide)-covered(lacking, b.guide),
+			t.covered(a.guide)-t.covered(b.guide),
 			len(a.guide.Snapshot().Charts)-len(b.guide.Snapshot().Charts),
 		)
 	})
@@ -128,10 +134,11 @@ func (t *Trove) Names() *directory.Snapshot {
 	return t.best(func(*taken) bool { return true }).guide.Snapshot()
 }
 
-// atRisk is the positions that are missing, or have been gleaned and are not yet safe.
-func (t *Trove) atRisk() event.Spans {
+// precious reports whether a snapshot has an entry that is missing, or that has been gleaned and is not yet safe.
+func (t *Trove) precious(of *taken) bool {
 	h := t.history
-	return t.lacking().Union(t.unsafe(h.Ledger.Held(h.Roster.WrittenOff().Intersect(h.Extent))))
+	missing := func(at event.Position) bool { return h.Extent.Has(at) && !h.Ledger.Holds(at) }
+	return of.guide.Snapshot().HasAny(missing) || len(of.gleaned) > 0 && len(t.unsafe(of.gleaned)) > 0
 }
 
 // Unlisted is the stored sections that the roster should list as relics, of those whose signers pass a test.
@@ -154,9 +161,9 @@ func (t *Trove) Unlisted(signers func(event.Term) bool) (relics []roster.Relic) 
 	return relics
 }
 
-// release deletes every snapshot, unless any entry is at risk.
+// release deletes every snapshot, unless one is precious.
 func (t *Trove) release() {
-	if len(t.atRisk()) > 0 {
+	if slices.ContainsFunc(t.snapshots, t.precious) {
 		return
 	}
 	for _, of := range t.snapshots {

@@ -94,11 +94,11 @@ func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
 	return slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
 }
 
-// HasAny reports whether it has an entry at any of some positions.
-func (s *Snapshot) HasAny(set event.Spans) bool {
+// HasAny reports whether it has an entry whose position passes a test.
+func (s *Snapshot) HasAny(test func(event.Position) bool) bool {
 	for _, chart := range s.Charts {
 		for i := range chart {
-			if set.Has(chart[i].Position) {
+			if test(chart[i].Position) {
 				return true
 			}
 		}
