@@ -1,17 +1,33 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"lifeboat/internal/host/outlet"
 )
 
+// newLog gives the log of a command that runs until it is stopped.
 func newLog(cmd *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	return newOutlet(cmd.ErrOrStderr()).NewLog(func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
+}
+
+// newOutlet gives a writer that a paused terminal cannot hold up. What is unwritten gets a moment when the command ends.
+func newOutlet(w io.Writer) *outlet.Outlet {
+	out := outlet.New(w)
+	cobra.OnFinalize(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		out.Await(ctx, 0)
+	})
+	return out
 }
 
 // tell writes a line for the operator, apart from the command's result.

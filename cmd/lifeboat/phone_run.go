@@ -134,25 +134,26 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 
 // host feeds the engine from standard input until the command is signalled, or the phone has retired.
 func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.Store) error {
-	desk := lines.NewDesk(cmd.OutOrStdout(), newLog(cmd))
+	log := newLog(cmd)
+	desk := lines.NewDesk(cmd.OutOrStdout(), log)
 	others := &nearby.Network{
-		Site: engine.Status().Site, Key: engine.Key(), Powered: o.powered, NoMDNS: o.noMDNS, Log: newLog(cmd),
+		Site: engine.Status().Site, Key: engine.Key(), Powered: o.powered, NoMDNS: o.noMDNS, Log: log,
 		Port: cmp.Or(int(o.port), folder.PhonePort(o.dir)), OnPort: func(port int) { folder.NotePhonePort(o.dir, port) },
 	}
 	host := phonehost.Start(engine, phonehost.Config{
 		Store: st, Dial: link.Dialer{}.Dial, Addresses: o.servers, Discover: o.discover(engine),
-		DialPeer: others.Dial, FindPeers: others.Find, Topics: topics.Of, Report: desk.Report, Log: newLog(cmd),
+		DialPeer: others.Dial, FindPeers: others.Find, Topics: topics.Of, Report: desk.Report, Log: log,
 	})
 	defer host.Close()
 	defer others.Serve(host)()
 	go func() {
 		if err := desk.Feed(cmd.Context(), cmd.InOrStdin(), host); err != nil {
-			newLog(cmd).Error("cannot read standard input; the phone runs on", "error", err)
+			log.Error("cannot read standard input; the phone runs on", "error", err)
 		}
 	}()
 	for !host.Needs().Retired && wake.After(cmd.Context(), time.Second) {
 		if err := takeAgreement(cmd.Context(), o.dir, host); err != nil {
-			newLog(cmd).Error("cannot agree to the new kit", "error", err)
+			log.Error("cannot agree to the new kit", "error", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastFlush)

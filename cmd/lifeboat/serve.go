@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -86,7 +87,7 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	cfg.Server.Care = cases.Care()
 	cfg.Log = newLog(cmd)
 	if o.logJSON {
-		cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+		cfg.Log = newOutlet(cmd.ErrOrStderr()).NewLog(func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, nil) })
 	}
 	if o.kitPath != "" {
 		cfg.Kit, err = kit.Load(o.kitPath)
@@ -103,7 +104,7 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 			cfg.Log.Warn("`boot install` will not know this server's flags, and must be given them", "error", err)
 		}
 		cfg.Listen = host.Address()
-		fmt.Fprintln(cmd.OutOrStdout(), host.URL())
+		fmt.Fprintln(newOutlet(cmd.OutOrStdout()), host.URL())
 	}
 	for {
 		err := serveOnce(cmd.Context(), cfg, started)

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/outlet"
 	"lifeboat/internal/model/event"
 )
 
@@ -35,7 +36,7 @@ type report struct {
 
 // A Desk matches the engine's notices to lines of input.
 type Desk struct {
-	out *spool
+	out *outlet.Outlet
 	log *slog.Logger
 
 	mu    sync.Mutex
@@ -44,7 +45,7 @@ type Desk struct {
 
 // NewDesk returns a desk that prints to out. Notices of writes from an earlier run have no line, and are logged.
 func NewDesk(out io.Writer, log *slog.Logger) *Desk {
-	return &Desk{out: &spool{out: out}, log: log, lines: map[event.ID][]int{}}
+	return &Desk{out: outlet.New(out), log: log, lines: map[event.ID][]int{}}
 }
 
 // Feed writes each line of in to the phone, until in or ctx ends. A bad line is refused, and the rest go on.
@@ -55,7 +56,7 @@ func (d *Desk) Feed(ctx context.Context, in io.Reader, p Phone) error {
 			return err
 		}
 		d.take(line, p)
-		d.out.await(ctx, maxUnread)
+		d.out.Await(ctx, maxUnread)
 		unflushed += len(line.Text)
 		if unflushed >= maxUnflushed {
 			unflushed = 0
@@ -104,8 +105,8 @@ func (d *Desk) Report(output phone.Output) {
 }
 
 // Finish waits until all output has been written, or ctx has ended.
-func (d *Desk) Finish(ctx context.Context) { d.out.await(ctx, 0) }
+func (d *Desk) Finish(ctx context.Context) { d.out.Await(ctx, 0) }
 
 func (d *Desk) print(r report) {
-	_ = json.NewEncoder(d.out).Encode(r) // neither a report nor a spool can fail
+	_ = json.NewEncoder(d.out).Encode(r) // neither a report nor an outlet can fail
 }
