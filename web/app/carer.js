@@ -65,7 +65,7 @@ export async function resetCarer() {
 /** Asks for a name alone. */
 function typeName() {
   const { carers } = settings();
-  const name = h("input", { required: true, maxlength: 60, pattern: ".*\\S.*", autocomplete: "off" });
+  const name = h("input", { required: true, maxlength: 60, pattern: ".*\\S.*" });
   /** @param {string} carer */
   const choose = (carer) => {
     remember(carer);

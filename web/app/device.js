@@ -1,18 +1,42 @@
 // What the screens need of the device, when the engine runs in the browser. With engine.js and install.js, this is the
 // browser's adapter. The native app serves the files of the same names in web/native in their place.
 import { eraseDatabases } from "./erase.js";
+import { copyDatabase, readCopy, writeCopy } from "./settings-copy.js";
 
 const settingsKey = "lifeboat-settings-1";
+/** Whether changes go to the copy too. They must not until it has been read, since it may be the newer. */
+let copying = false;
 
-/** The settings that have been stored. @returns {object} */
+/** The settings that have been stored. @returns {{ revision?: number, sites?: object }} */
 export const storedSettings = () => JSON.parse(localStorage.getItem(settingsKey) ?? "{}");
 
 /**
- * Stores some settings before it returns, and leaves the others as they are.
+ * Stores some settings, and leaves the others as they are.
  * @param {object} changes
  */
 export function storeSettings(changes) {
-  localStorage.setItem(settingsKey, JSON.stringify({ ...storedSettings(), ...changes }));
+  const { revision = 0, ...before } = storedSettings();
+  const after = { ...before, ...changes, revision: revision + Number(copying) };
+  localStorage.setItem(settingsKey, JSON.stringify(after));
+  if (copying) writeCopy(after).catch(() => {}); // staff must be able to unlock a phone that has no room
+}
+
+/**
+ * Brings back the settings that a crash has lost, and makes them durable. No store may be opened before that, or it could
+ * be forgotten with its records. With no copy to go by, any store that the settings lack is listed as a site that was left.
+ */
+export async function secureSettings() {
+  const copy = await readCopy().catch(() => undefined);
+  const { revision = 0, sites } = storedSettings();
+  if (copy === undefined) {
+    const stores = (await indexedDB.databases()).filter(({ name = "" }) => /^lifeboat(-site-\d+)?$/.test(name));
+    const found = stores.map(({ name }) => [name, { name: "", key: "", practice: false }]);
+    storeSettings({ sites: { ...Object.fromEntries(found), ...sites } });
+  } else if ((copy.revision ?? 0) > revision) {
+    localStorage.setItem(settingsKey, JSON.stringify(copy));
+  }
+  copying = true;
+  await writeCopy(storedSettings()).catch(() => {}); // with no room, no record is taken either
 }
 
 /**
@@ -38,5 +62,6 @@ export async function eraseStore(store) {
   const caches = (await indexedDB.databases())
     .map(({ name = "" }) => name)
     .filter((name) => name.startsWith(`${store}-charts`));
-  await eraseDatabases([...caches, store]);
+  copying = false; // the copy has carers' names, and the next start makes it again
+  await eraseDatabases([copyDatabase, ...caches, store]);
 }

@@ -2,39 +2,12 @@
 //
 // Chromium keeps all of an address's databases in one set of files, which it rewrites in the background and only while
 // they are in use. Deleting a database alone leaves most of its records readable there.
+import { answer, changeTables } from "./database.js";
 
 const scratch = "lifeboat-scratch";
 const roundMs = 500;
 /** The files are taken to have been rewritten once they have not shrunk by so many bytes in so many rounds. */
 const settled = { bytes: 100_000, rounds: 4 };
-
-/**
- * @template T
- * @param {IDBRequest<T>} request
- * @returns {Promise<T>}
- */
-const answer = (request) =>
-  new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-
-/**
- * Changes each table of a database.
- * @param {IDBOpenDBRequest} opening
- * @param {(table: IDBObjectStore) => void} change
- */
-async function changeTables(opening, change) {
-  const database = await answer(opening);
-  try {
-    const tables = [...database.objectStoreNames];
-    const transaction = database.transaction(tables, "readwrite");
-    for (const table of tables) change(transaction.objectStore(table));
-    await new Promise((oncomplete, onabort) => Object.assign(transaction, { oncomplete, onabort }));
-  } finally {
-    database.close();
-  }
-}
 
 /** Writes a little and deletes it, which has the browser tidy its files. */
 async function stir() {

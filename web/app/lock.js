@@ -7,6 +7,7 @@ import { button } from "./parts.js";
 import { choosePin, demandPin } from "./pin.js";
 import { hasCarers } from "./role.js";
 import { signIn } from "./sign-in.js";
+import { otherSites } from "./sites.js";
 /** @import { Status } from "./types.js" */
 
 const idleMs = 5 * 60_000;
@@ -50,8 +51,12 @@ export function changePin() {
  * @param {Status} status
  */
 export function watchLock(status) {
-  const waiting = status.local + status.sending + status.copies.carried; // staff go by this before they clear the phone
-  fill(unsaved, t(waiting ? "lock.unsaved" : "lock.saved", { phone: status.name, n: waiting }));
+  // Staff go by this before they clear the phone, which clears the sites that it has left too.
+  const left = otherSites().map(([, site]) => site.unsaved);
+  const here = status.local + status.sending + status.copies.carried;
+  const waiting = left.map((n = 0) => n).reduce((sum, n) => sum + n, here);
+  const line = t(waiting ? "lock.unsaved" : "lock.saved", { phone: status.name, n: waiting });
+  fill(unsaved, !waiting && left.includes(undefined) ? status.name : line);
   const changingPin = cancelChange?.isConnected; // left open, it would let anyone in
   if ((!covered() || changingPin) && idle()) void lock();
 }

@@ -4,6 +4,7 @@ import { t } from "../common/messages.js";
 import { watchServer } from "./alarm.js";
 import { showCarer } from "./carer.js";
 import { cover, covered } from "./cover.js";
+import { secureSettings } from "./device.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { CutShort, install, installed, keepInstalled, updateNeeded } from "./install.js";
 import { join } from "./join.js";
@@ -15,7 +16,7 @@ import { recording } from "./record.js";
 import { rest } from "./rest.js";
 import { followRole } from "./role.js";
 import { showSite } from "./site-bar.js";
-import { checkName, eraseSite, takeSlip } from "./sites.js";
+import { checkName, eraseSite, hasMoved, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
 import { followSite } from "./time.js";
@@ -100,6 +101,8 @@ async function followSlip() {
 async function main() {
   showSite();
   await claimTab(waitForTab, () => halt(t("start.moved_tab"), t("start.one_tab")));
+  await secureSettings();
+  if (hasMoved()) return location.reload();
   loadEngine();
   void engineFailure.then((why) => fail(why || t("start.no_engine")));
   cover(t("start.opening"));

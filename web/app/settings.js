@@ -8,7 +8,7 @@ import { storeSettings, storedSettings } from "./device.js";
  * @property {boolean} practice
  * @property {string} [address] Where one of its servers last answered.
  * @property {string} [mistakenFor] The name of another site, which it was shown under. Its own is not known yet.
- * @property {number} unsaved How many records were not yet saved when the phone last left it.
+ * @property {number} [unsaved] How many records were not yet saved when the phone last left it, if that is known.
  */
 
 /**

@@ -36,8 +36,8 @@ async function tryPin(name, pin, notice) {
  */
 export async function signIn(pinOptional) {
   const listed = await call("carers");
-  const name = h("input", { required: true, maxlength: 60, pattern: ".*\\S.*", autocomplete: "off", list: "carers" });
-  const pin = h("input", { required: true, type: "password", inputmode: "numeric", autocomplete: "off", dir: "ltr" });
+  const name = h("input", { required: true, maxlength: 60, pattern: ".*\\S.*", list: "carers" });
+  const pin = h("input", { required: true, type: "password", inputmode: "numeric", dir: "ltr" });
   const notice = h("p", { role: "alert" });
   const submit = h("button", { class: "primary" }, t("roles.sign_in"));
 

@@ -6,7 +6,7 @@ import { part } from "./parts.js";
 import { currentSite, otherSites } from "./sites.js";
 
 function warnings() {
-  const unsent = otherSites().filter(([, site]) => site.unsaved > 0 && !site.practice);
+  const unsent = otherSites().filter(([, site]) => site.unsaved && !site.practice);
   const mistakenFor = currentSite()?.mistakenFor;
   const newerServer = reinstallFrom();
   return [

@@ -16,6 +16,9 @@ const pressKey = "lifeboat-slip-pressed";
 /** The store that this page's engine has open. */
 const { store } = settings();
 
+/** Whether the settings name another store than this page began with. */
+export const hasMoved = () => settings().store !== store;
+
 /** The site that the phone is working in, if its name is known. @returns {Site | undefined} */
 export const currentSite = () => settings().sites[store];
 

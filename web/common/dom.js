@@ -14,6 +14,8 @@ import { inOrder } from "./bidi.js";
  */
 export function h(tag, attributes = {}, ...children) {
   const element = document.createElement(tag);
+  // Without this a browser writes what is typed to its own files, unencrypted, to restore the tab or fill in another form.
+  if (["input", "textarea", "select"].includes(tag)) element.setAttribute("autocomplete", "off");
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === "function") element.addEventListener(name.replace(/^on/, ""), value);
     else if (value !== false && value !== undefined) element.setAttribute(name, value === true ? "" : String(value));

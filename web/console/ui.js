@@ -78,7 +78,7 @@ export const download = (label, name, text) =>
 /** Takes a kit as a file, or typed from its printed page. */
 export function kitInput() {
   const file = h("input", { type: "file" });
-  const typed = h("textarea", { rows: 6, spellcheck: "false", autocomplete: "off", "aria-label": "The kit, typed" });
+  const typed = h("textarea", { rows: 6, spellcheck: "false", "aria-label": "The kit, typed" });
   const paper = h(
     "details",
     {},

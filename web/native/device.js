@@ -39,6 +39,9 @@ export const storeSettings = (changes) => {
   forgetSettings();
 };
 
+/** The engine has done that. @type {typeof Browser.secureSettings} */
+export const secureSettings = () => Promise.resolve();
+
 /** @type {typeof Browser.fetchFromServer} */
 export const fetchFromServer = (address, path, signal) =>
   fetch(`/server${path}?${new URLSearchParams({ at: address })}`, { headers, signal });

@@ -14,7 +14,7 @@ export const required = { required: true, pattern: ".*\\S.*" };
  * @param {Attributes} [attributes]
  */
 export const text = (name, label, attributes) =>
-  h("label", {}, label, h("input", { name, dir: "auto", autocomplete: "off", maxlength: 200, ...attributes }));
+  h("label", {}, label, h("input", { name, dir: "auto", maxlength: 200, ...attributes }));
 
 /**
  * @param {string} name

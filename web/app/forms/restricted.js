@@ -18,7 +18,7 @@ const offered = 8;
  */
 function carerPicker(chosen) {
   const list = h("div", { class: "grid" });
-  const search = h("input", { name: "search", autocomplete: "off", dir: "auto", oninput: draw });
+  const search = h("input", { name: "search", dir: "auto", oninput: draw });
   const everyone = call("carers");
   /** @param {string} name */
   function toggle(name) {
@@ -75,7 +75,7 @@ export function restrictedNoteForm(chart) {
 export async function openRestrictedNote({ id }) {
   await carer();
   const content = h("div");
-  const why = h("input", { required: true, maxlength: 250, pattern: ".*\\p{L}.*", autocomplete: "off", dir: "auto" });
+  const why = h("input", { required: true, maxlength: 250, pattern: ".*\\p{L}.*", dir: "auto" });
   /** @param {Event} event */
   function onsubmit(event) {
     event.preventDefault();

@@ -29,7 +29,7 @@ const inBase64 = (file) =>
 /** @returns {Screen} */
 export function admitScreen() {
   const file = h("input", { type: "file", required: true });
-  const code = h("input", { required: true, dir: "ltr", autocomplete: "off", autocapitalize: "characters" });
+  const code = h("input", { required: true, dir: "ltr", autocapitalize: "characters" });
   const outcome = h("div", { role: "status" });
 
   /** @param {() => Promise<unknown>} step One runs at a time, and its failure takes the place of what was shown. */

@@ -52,7 +52,7 @@ function listed({ matches, more, exact, units }, text, ward) {
  */
 export function findScreen(ward) {
   const results = h("div");
-  const input = h("input", { type: "search", dir: "auto", autocomplete: "off", maxlength: 80, oninput: search });
+  const input = h("input", { type: "search", dir: "auto", maxlength: 80, oninput: search });
 
   async function search() {
     const text = input.value.trim();

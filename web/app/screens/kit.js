@@ -11,7 +11,7 @@ import { reason } from "../words.js";
  * @returns {Screen}
  */
 export function kitScreen() {
-  const input = h("input", { required: true, dir: "ltr", autocapitalize: "characters", autocomplete: "off" });
+  const input = h("input", { required: true, dir: "ltr", autocapitalize: "characters" });
   const outcome = h("p", { role: "status" });
   /** @param {Event} event */
   async function onsubmit(event) {

@@ -33,7 +33,7 @@ export function sitesScreen(status) {
     button(t("sites.join_another"), () => joinAnother("", status()), "wide"),
     section(
       t("sites.left"),
-      otherSites().map(([store, { name, unsaved }]) => {
+      otherSites().map(([store, { name, unsaved = 0 }]) => {
         const label = [
           t("sites.go_back", { site: name || t("sites.earlier") }),
           unsaved > 0 && h("small", {}, t("sites.unsaved", { n: unsaved })),

@@ -23,7 +23,7 @@ const letterLabels = {
 export function referCard() {
   const inputs = Object.entries(letterLabels).map(([name, label]) => ({
     label,
-    input: h("input", { name, required: name === "patient", autocomplete: "off" }),
+    input: h("input", { name, required: name === "patient" }),
   }));
   const answer = h("div", { role: "status" });
   const make = async () => {
@@ -61,7 +61,7 @@ export function admitCard() {
   const answer = h("div", { role: "status" });
   const oninput = () => fill(answer);
   const file = h("input", { type: "file", required: true, oninput });
-  const code = h("input", { required: true, autocomplete: "off", pattern: "[ -~]+", oninput });
+  const code = h("input", { required: true, pattern: "[ -~]+", oninput });
   const ward = h("input");
   /** @param {boolean} dryRun */
   const send = async (dryRun) => {

@@ -24,7 +24,7 @@ export function setup(page) {
 /** @param {HTMLElement} page */
 const back = (page) => h("button", { onclick: () => setup(page) }, "Back");
 
-const codeInput = () => h("input", { required: true, autocomplete: "off", placeholder: "XXXX-XXXX-XXXX" });
+const codeInput = () => h("input", { required: true, placeholder: "XXXX-XXXX-XXXX" });
 const codeLabel = "Code on the server's screen";
 
 /** @param {HTMLElement} page */
@@ -91,7 +91,7 @@ function found(page) {
  */
 function keepKit(page, code, made) {
   const kit = kitInput();
-  const paper = h("input", { required: true, autocomplete: "off", pattern: ".*\\S.*" });
+  const paper = h("input", { required: true, pattern: ".*\\S.*" });
   const start = async () => begin(page, { code, kit: await kit.read(), paper: paper.value, new: true });
   fill(
     page,

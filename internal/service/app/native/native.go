@@ -58,10 +58,7 @@ func Open(cfg Config) (*Phone, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s; is the app running already? %w", cfg.Dir, err)
 	}
-	p := &Phone{cfg: cfg, lock: lock}
-	if p.settings, err = loadSettings(filepath.Join(own, "settings.json")); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
+	p := &Phone{cfg: cfg, lock: lock, settings: loadSettings(cfg.Dir, cfg.Log)}
 	if p.openSite(); errors.Is(p.failure, durable.ErrLocked) {
 		return nil, errors.Join(p.failure, lock.Close())
 	}

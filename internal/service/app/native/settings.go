@@ -1,12 +1,15 @@
 package native
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 
 	"lifeboat/internal/storage/durable"
@@ -21,24 +24,55 @@ var storeName = regexp.MustCompile(`^lifeboat(-site-[0-9]{1,6})?$`)
 // settings is the file of what web/app/settings.js remembers. A browser's own storage would not do, since the screens
 // have a new address at each start.
 type settings struct {
-	path    string
+	paths   []string // of its copies, the newest first
 	values  map[string]any
 	unsaved bool
 }
 
-func loadSettings(path string) (*settings, error) {
-	s := &settings{path: path, values: map[string]any{"store": firstStore}}
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s, nil
+// loadSettings never fails, since the engine must hand over its records whatever has become of the screens' settings.
+func loadSettings(dir string, log *slog.Logger) *settings {
+	s := &settings{values: map[string]any{"store": firstStore}}
+	s.paths = []string{filepath.Join(dir, "app", "settings.json"), filepath.Join(dir, "app", "settings-copy.json")}
+	var damage, unread error
+	for _, path := range s.paths {
+		data, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			unread = err
+			continue
+		}
+		values, err := s.with(data)
+		if err == nil {
+			s.values, s.unsaved = values, true // which mends the other copy
+			return s
+		}
+		damage = fmt.Errorf("%s: %w", path, err)
 	}
-	if err == nil {
-		s.values, err = s.with(data)
+	if err := cmp.Or(unread, damage); err != nil {
+		log.Error("the settings cannot be read; records are still sent, but only a carer's own PIN opens the screens", "error", err)
+		s.values = standInSettings(dir)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot read %s: %w. It has the PIN and the list of sites, and no records", path, err)
+	if unread != nil {
+		s.paths = nil // the file may be sound, and must not be replaced
 	}
-	return s, nil
+	return s
+}
+
+// standInSettings list the stores that exist, work in the one that was joined last, and have a PIN that nothing matches.
+func standInSettings(dir string) map[string]any {
+	unnamed := map[string]any{"name": "", "key": "", "practice": false}
+	sites, last := map[string]any{firstStore: unnamed}, firstStore
+	folders, _ := os.ReadDir(filepath.Join(dir, "sites")) // most phones have none
+	for _, folder := range folders {
+		if name := folder.Name(); storeName.MatchString(name) {
+			sites[name] = unnamed
+			if len(name) >= len(last) { // they come sorted by name, and 10 is after 9
+				last = name
+			}
+		}
+	}
+	return map[string]any{"store": last, "sites": sites, "pin": map[string]any{"salt": "", "hash": ""}}
 }
 
 // store names the site that the phone is working in.
@@ -86,8 +120,10 @@ func (s *settings) save() error {
 		return nil
 	}
 	data, err := json.Marshal(s.values)
-	if err == nil {
-		err = durable.WriteFile(s.path, data)
+	for _, path := range s.paths {
+		if err == nil {
+			err = durable.WriteFile(path, data)
+		}
 	}
 	s.unsaved = err != nil
 	return err
