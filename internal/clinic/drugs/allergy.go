@@ -21,10 +21,7 @@ type Allergy struct {
 
 var (
 	// substanceFields are where an allergy may name its substance. In FHIR, any one of a concept's codings may have the name.
-	substanceFields = []string{
-		"substance", "code", "code.coding.0.display", "text", "note", "code.coding.#(display).display",
-		"reaction.0.substance", "reaction.0.substance.coding.#(display).display",
-	}
+	substanceFields = []string{"substance", "code", "code.coding.0.display", "text", "note", "code.coding.#(display).display"}
 	// denials are the ways to write that a patient has no known allergy, in each of the app's languages.
 	denials = folded("no", "none", "nil", "nka", "nkda", "none known", "nil known", "no allergy", "no allergies",
 		"no known allergy", "no known allergies", "no known drug allergy", "no known drug allergies",
@@ -74,10 +71,21 @@ func (t *Table) canCheck(substance string, drug *name) bool {
 func ReadAllergy(r *record.Record) Allergy {
 	return Allergy{
 		ID:        r.ID,
-		Substance: cmp.Or(r.Field(substanceFields...), "unspecified (see the chart)"),
+		Substance: cmp.Or(substanceOf(r), "unspecified (see the chart)"),
 		Reaction:  r.Field("reaction", "reaction.0.manifestation.0"),
 		Severity:  r.Field("severity", "criticality"),
 	}
+}
+
+// substanceOf adds the substance of each FHIR reaction, since an allergy's own code may be as general as "Drug allergy".
+func substanceOf(r *record.Record) string {
+	all := r.Field(substanceFields...)
+	for _, concept := range record.Tail(r.Get("reaction.#.substance").Array(), record.LeastReach) {
+		if named := cmp.Or(record.Text(concept), concept.Get("coding.#(display).display").Str); !strings.Contains(words.Fold(all), words.Fold(named)) {
+			all = words.Joined(", ", all, named)
+		}
+	}
+	return all
 }
 
 // IsDenial reports whether the record says that there is no allergy, as NKDA does. One that gives a reaction does not.

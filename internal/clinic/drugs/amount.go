@@ -51,9 +51,12 @@ func parseAmount(written string) amount {
 
 // hasAmount reports whether some text has a number with a unit in it.
 func hasAmount(text string) bool {
-	const digits = "0123456789"
-	isUnit := func(word string) bool { return units[singular(strings.TrimLeft(word, digits))] != amount{} }
-	return strings.ContainsAny(text, digits) && slices.ContainsFunc(strings.FieldsFunc(text, isSeparator), isUnit)
+	return strings.ContainsAny(text, words.Digits) && slices.ContainsFunc(strings.FieldsFunc(text, isSeparator), isUnit)
+}
+
+// isUnit reports whether a word is a unit, with or without digits before it.
+func isUnit(word string) bool {
+	return units[singular(strings.TrimLeft(word, words.Digits))] != amount{}
 }
 
 // isRate reports whether an amount is one for each hour or minute, such as "100 ml/h".

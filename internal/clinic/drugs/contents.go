@@ -3,7 +3,6 @@ package drugs
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic/words"
@@ -26,8 +25,7 @@ var qualifiers = slices.Concat(fillers, spellings(
 		"حمض سلفات كبريتات هيدروكلوريد فوسفات سيترات أسيتات صوديوم الصوديوم بوتاسيوم البوتاسيوم حقن حقنة أقراص شراب حساسية من و"))
 
 func isQualifier(word string) bool {
-	unit := strings.TrimLeft(word, words.Digits)
-	return slices.Contains(qualifiers, word) || routeCodes[word] != "" || units[singular(unit)] != amount{}
+	return slices.Contains(qualifiers, word) || routeCodes[word] != "" || isUnit(word)
 }
 
 // A listing is one name of a listed drug.

@@ -66,10 +66,33 @@ func (p *Prescription) readDosage(d gjson.Result) bool {
 	case d.Get("timing.code").Exists():
 		return false
 	}
-	// Words that are more than an amount may be a timing, such as "1 g twice daily".
-	text := record.Text(d.Get("text"))
-	_, unit, plain := words.Amount(text)
-	return events == 1 || asNeeded || p.Rate != "" || text == "" || plain && !strings.ContainsAny(unit, " /")
+	if p.Rate == "" && !asNeeded && repeat.Get("boundsPeriod.end").Exists() {
+		return false // a course, with no word of how often
+	}
+	return p.addsNothing(record.Text(d.Get("text"))) && p.addsNothing(record.Text(d.Get("patientInstruction")))
+}
+
+// addsNothing reports whether an instruction's words only repeat what has been read. Any others may be a timing, as in
+// "1 g twice daily".
+func (p *Prescription) addsNothing(text string) bool {
+	if _, unit, plain := words.Amount(text); plain && !strings.ContainsAny(unit, " /") {
+		return true
+	}
+	said := "once stat now single dose"
+	if p.Shape == AsNeeded {
+		said = "as needed required prn " + p.Indication
+	} else if p.Rate != "" {
+		said = "continuous at " + p.Rate
+	}
+	known := spellings("give " + p.Drug + " " + said)
+	all := spellings(text)
+	for i, word := range all {
+		inAmount := words.Only(word, words.Digits) && slices.ContainsFunc(all[i+1:min(i+3, len(all))], isUnit) // "1-0-1" is a timing
+		if !inAmount && !isQualifier(word) && !slices.Contains(known, word) {
+			return false
+		}
+	}
+	return true
 }
 
 func hasOnly(object gjson.Result, fields ...string) bool {

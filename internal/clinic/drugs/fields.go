@@ -17,7 +17,7 @@ import (
 
 // DrugOf gives the drug that an order or a dose names.
 func DrugOf(r *record.Record) string {
-	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.0.display", "medicationReference.display"); name != "" {
+	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.#(display).display", "medicationReference.display"); name != "" {
 		return name
 	}
 	reference := r.Field("medicationReference.reference")

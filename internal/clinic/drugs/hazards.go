@@ -46,7 +46,7 @@ func (l *List) markAllergies() {
 }
 
 // raiseHazards raises each open order that matches an allergy, and the last dose of each drug that does. A dose's hazard
-// goes by its order, so that one decision covers the order and all its doses.
+// goes by its order, so that one decision covers the order and all the doses of its course.
 func (l *List) raiseHazards(in *record.Inbox) {
 	raised := map[[2]*record.Record]bool{}
 	raise := func(a allergy, r *record.Record, headline phrase.Phrase) {
@@ -65,7 +65,7 @@ func (l *List) raiseHazards(in *record.Inbox) {
 	for _, key := range slices.Sorted(maps.Keys(l.given)) {
 		last := record.Tail(l.given[key], 1)[0]
 		cause := last.record
-		if last.order != nil && last.order.drugKey == last.name.key {
+		if l.ofItsCourse(last) {
 			cause = last.order.record
 		}
 		for _, a := range l.allergiesTo(last.name) {
@@ -77,4 +77,10 @@ func (l *List) raiseHazards(in *record.Inbox) {
 		}
 	}
 	in.CutShort = in.CutShort || l.overflow
+}
+
+// ofItsCourse reports whether a dose is what its order asked for. One is not if the order was stopped without knowing of it.
+func (l *List) ofItsCourse(d *dose) bool {
+	o := d.order
+	return o != nil && o.drugKey == d.name.key && !o.record.Struck && (o.stop == nil || l.chart.Knowledge.WroteAfter(o.stop, d.record))
 }

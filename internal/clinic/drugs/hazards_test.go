@@ -63,3 +63,23 @@ func TestAFormWarnsOfAShortNameOrSaysThatItDidNotKnowIt(t *testing.T) {
 		w.warns(want, "drug_order", `{"drug":%q}`, drug)
 	}
 }
+
+func TestADecisionDoesNotCoverADoseThatItsOrdersStopDidNotKnowOf(t *testing.T) {
+	for when, want := range map[string]string{"before the stop": "", "after the stop": "allergy", "unseen by the stop": "allergy"} {
+		w := newWard(t)
+		w.write("allergy", `{"substance":"penicillin"}`)
+		order := w.write("drug_order", `{"drug":"amoxicillin","every_h":8}`)
+		w.write("acknowledge", `{"alert":%q,"decision":"Decided","by":"A doctor"}`, w.chart().Alerts[0].ID)
+		if when == "unseen by the stop" {
+			w.Offline(1)
+		}
+		if when != "after the stop" {
+			w.Write(2, "P", "drug_dose", `{"order":%q}`, order)
+		}
+		w.write("drug_order", `{"stop":%q}`, order)
+		if when == "after the stop" {
+			w.Write(2, "P", "drug_dose", `{"order":%q}`, order)
+		}
+		w.expect(when, w.alerts(), want)
+	}
+}

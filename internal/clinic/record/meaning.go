@@ -70,6 +70,14 @@ func (r *Record) Stops() bool { return r.Kind == KindOrder && r.Field("stop") !=
 // Carer is who was using the phone when a record was written on it, if the record says.
 func (r *Record) Carer() string { return r.Field("recorder", "by") }
 
+// Performers gives the names of those who, by a FHIR resource, gave or ordered its care.
+func (r *Record) Performers() (names []string) {
+	for _, name := range append(r.Get("performer.#.actor.display").Array(), r.Get("requester.display").Array()...) {
+		names = append(names, name.Str)
+	}
+	return names
+}
+
 // Unfinished gives what a FHIR resource says of its care, unless that is simply that it was completed.
 func (r *Record) Unfinished() string {
 	if status := r.Field("status"); status != "completed" && r.Field("resourceType") != "" {
@@ -80,5 +88,5 @@ func (r *Record) Unfinished() string {
 
 // ConceptText puts a FHIR CodeableConcept in words. One that has only a code is shown by that, which someone can look up.
 func ConceptText(v gjson.Result) string {
-	return cmp.Or(Text(v), Text(v.Get("coding.0.display")), Text(v.Get("coding.0.code")))
+	return cmp.Or(Text(v), Text(v.Get("coding.#(display).display")), Text(v.Get("coding.0.code")))
 }

@@ -136,7 +136,8 @@ func (f filter) fitsDrug(r *record.Record, ordered map[event.ID]string) bool {
 
 func (f filter) fitsCarer(site clinic.Site, r *record.Record) bool {
 	fits := func(name string) bool { return remembered(f.carers, name, f.Carer, identity.NamesPerson) }
-	return f.Carer == "" || slices.ContainsFunc([]string{site.Author(r.ID), r.Field("by"), r.Field("recorder"), r.Field("team")}, fits)
+	return f.Carer == "" || slices.ContainsFunc([]string{site.Author(r.ID), r.Field("by"), r.Field("recorder"), r.Field("team")}, fits) ||
+		slices.ContainsFunc(r.Performers(), fits)
 }
 
 func remembered(known map[string]bool, text, asked string, names func(text, asked string) bool) bool {

@@ -1,0 +1,34 @@
+package drugs_test
+
+import "testing"
+
+func TestAFHIROrdersWordsAreNeverDropped(t *testing.T) {
+	const start, rate = `"timing":{"event":["2026-03-01T02:00:00Z"]}`, `"doseAndRate":[{"rateQuantity":{"value":200,"unit":"ml/h"}}]`
+	for dosage, want := range map[string]string{
+		`"text":"1 g every 12 hours for 5 days",` + start:           "unknown",
+		`"text":"1-0-1",` + start:                                   "unknown",
+		`"text":"1 g every 12 hours",` + rate:                       "unknown",
+		`"text":"every 4 hours at most","asNeededBoolean":true`:     "unknown",
+		`"patientInstruction":"twice daily"`:                        "unknown",
+		`"timing":{"repeat":{"boundsPeriod":{"end":"2026-03-06"}}}`: "unknown",
+		`"text":"Ceftriaxone 1.5 g IV once",` + start:               "once",
+		`"text":"IV at 200 ml/h",` + rate:                           "infusion",
+		`"text":"1 g as needed","asNeededBoolean":true`:             "as_needed",
+	} {
+		w := newWard(t)
+		w.write("drug_order", `{"resourceType":"MedicationRequest","medicationCodeableConcept":{"text":"ceftriaxone"},"dosageInstruction":[{%s}]}`, dosage)
+		w.expect(dosage, w.chart().Orders[0].Shape, want)
+	}
+}
+
+func TestAHazardIsRaisedWhereverFHIRNamesTheSubstance(t *testing.T) {
+	for allergy, order := range map[string]string{
+		`{"substance":"penicillin"}`: `{"medicationCodeableConcept":{"coding":[{"code":"D123"},{"code":"723","display":"amoxicillin"}]}}`,
+		`{"code":{"text":"Drug allergy"},"reaction":[{},{"substance":{"text":"penicillin"}}]}`: `{"drug":"amoxicillin"}`,
+	} {
+		w := newWard(t)
+		w.write("allergy", "%s", allergy)
+		w.write("drug_order", "%s", order)
+		w.expect(allergy, w.alerts(), "allergy")
+	}
+}
