@@ -38,14 +38,21 @@ func open() (*app.App, error) {
 	// The engine reads hundreds of its small records as it opens, and the app reads none of the thousands of charts.
 	name := js.Global().Get("name").String() // each site has its own stores, and the page names the worker after them
 	records, err := browser.OpenEncrypted(name, 4<<10, false)
-	charts, chartsErr := browser.OpenEncrypted(name+"-charts-1", 0, true)
-	if err := errors.Join(err, chartsErr); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return app.Open(app.Config{
-		Store: records, Cache: charts, Erased: records.Erased, Dial: browser.Dial, DialHub: browser.DialHub,
-		Shred:  func() error { return errors.Join(records.Shred(), charts.Shred()) },
+	cfg := app.Config{
+		Store: records, Erased: records.Erased, Shred: records.Shred, Dial: browser.Dial, DialHub: browser.DialHub,
 		Origin: js.Global().Get("origin").String(),
 		Zone:   js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
+	}
+	_ = app.Persist(func() error { // if that fails, the app keeps its charts in memory
+		charts, err := browser.OpenEncrypted(name+"-charts-1", 0, true)
+		if err == nil {
+			cfg.Cache = charts
+			cfg.Shred = func() error { return errors.Join(records.Shred(), charts.Shred()) }
+		}
+		return err
 	})
+	return app.Open(cfg)
 }

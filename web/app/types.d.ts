@@ -335,6 +335,7 @@ export interface Found {
 export interface Notice {
   alert?: Alert;
   refused?: string;
+  held?: boolean;
   about: string;
   entity: Entity;
   text: string;

@@ -17,12 +17,8 @@ const lastKey = "pl"
 
 // Pending is one of the phone's own writes that is not yet safe.
 type Pending struct {
-	Event     event.Event
-	State     event.State
-	Position  event.Position
-	Reason    string // why it was set aside
-	Copied    bool   // other phones hold it too
-	Dismissed bool   // see Phone.Dismiss
+	Event event.Event
+	Progress
 }
 
 // A pending is what the outbox keeps in memory of every write. The event itself is on the disk: see outboxstore.go.
@@ -67,6 +63,7 @@ type outbox struct {
 	byID     map[event.ID]*pending
 	cache    eventCache
 	forms    *formLog
+	safe     safeWrites
 	last     trace    // the newest write of this disk
 	link     event.ID // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
@@ -171,10 +168,7 @@ func (o *outbox) track(w *pending) {
 	o.byID[w.id] = w
 	o.weigh(w, +1)
 	if w.state != event.Refused {
-		o.ids.Add(w.id)
-		if w.bodySize >= mesh.LargeBody {
-			o.largeIDs.Add(w.id)
-		}
+		o.startCopying(w)
 	}
 	if w.state == event.Local {
 		o.queue = append(o.queue, w)
@@ -189,6 +183,15 @@ func (o *outbox) untrack(w *pending) {
 	delete(o.byID, w.id)
 	o.weigh(w, -1)
 	o.stopCopying(w.id)
+}
+
+// drop takes a write out of all the outbox's lists.
+func (o *outbox) drop(w *pending) {
+	o.writes.remove(w)
+	if i := slices.Index(o.queue, w); i >= 0 {
+		o.queue = slices.Delete(o.queue, i, i+1)
+	}
+	o.untrack(w)
 }
 
 // weigh adds a write to the outbox's totals of bytes, or with a sign of -1 takes it away.
@@ -229,6 +232,7 @@ func (o *outbox) release(safe event.Spans) (notices []Notice) {
 		o.saved.add(w)
 	}
 	o.noteReleased(taken)
+	o.safe.add(o.store, taken)
 	for _, w := range taken {
 		o.untrack(w)
 		w.state = event.Safe
@@ -257,6 +261,13 @@ func (o *outbox) noteReleased(leaving []*pending) {
 	}
 }
 
+func (o *outbox) startCopying(w *pending) {
+	o.ids.Add(w.id)
+	if w.bodySize >= mesh.LargeBody {
+		o.largeIDs.Add(w.id)
+	}
+}
+
 // stopCopying notes that a write is safe or refused, and so is no longer offered to other phones.
 func (o *outbox) stopCopying(id event.ID) {
 	o.ids.Remove(id)
@@ -277,8 +288,8 @@ func (p *Phone) Outbox() []Pending { return p.readPending(slices.Collect(p.outbo
 // OutboxStates says how far each write of the outbox has got. It reads nothing from the disk.
 func (p *Phone) OutboxStates() map[event.ID]event.State {
 	states := map[event.ID]event.State{}
-	for _, w := range slices.AppendSeq(slices.Clone(p.outbox.suspended), p.outbox.writes.all()) {
-		states[w.id] = w.state
+	for _, w := range p.Unsaved() {
+		states[w.ID] = w.State
 	}
 	return states
 }
@@ -293,9 +304,7 @@ func (p *Phone) readPending(writes []*pending) []Pending {
 	out := make([]Pending, 0, len(writes))
 	for _, w := range writes {
 		if e, ok := p.readWrite(w); ok {
-			out = append(out, Pending{
-				Event: e, State: w.state, Position: w.position, Reason: w.reason, Copied: p.mesh.Copied().Has(w.id), Dismissed: w.dismissed,
-			})
+			out = append(out, Pending{Event: e, Progress: p.progressOf(w)})
 		}
 	}
 	return out

@@ -108,6 +108,10 @@ func (o *outbox) loadWrite(key string, number uint64) error {
 	if err != nil {
 		return err
 	}
+	if o.byID[e.ID] != nil { // it was restored while one record of it was unreadable
+		o.store.Delete(key)
+		return nil
+	}
 	w := newPending(&e, number, record.Form)
 	w.size = int32(len(key) + len(pack.Record(record)) + store.Overhead)
 	w.tried = true
@@ -176,11 +180,7 @@ func (p *Phone) readWrite(w *pending) (_ event.Event, ok bool) {
 		return e, true
 	}
 	p.answered(w)
-	o.writes.remove(w)
-	if i := slices.Index(o.queue, w); i >= 0 {
-		o.queue = slices.Delete(o.queue, i, i+1)
-	}
-	o.untrack(w)
+	o.drop(w)
 	if errors.Is(err, store.ErrUnreadable) {
 		o.suspended = append(o.suspended, w)
 		p.reportSoon()

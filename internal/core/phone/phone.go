@@ -208,6 +208,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.withholdExcluded()
 	p.openMesh()
+	p.outbox.safe = loadSafeWrites(st, p.outbox.saved.newest)
 	return p, nil
 }
 
@@ -251,6 +252,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 	p.reread(now)
 	p.sweepShares(now)
 	p.followRole()
+	p.outbox.offerAgain(p.roster.Accepted) // only a write that is sent gets a receipt
 	p.drainMesh(now)
 	p.tendCarried(now)
 	p.keepToBudget(now)

@@ -35,7 +35,7 @@ func eraseAgain(st store.Store) (found bool) {
 func (p *Phone) retire(released event.Spans) {
 	held := p.runStore.Holdings().Index.Union(p.shares.Holdings().Spans())
 	archived := p.outbox.stamped().Intersect(p.roster.Archived())
-	unsafe := p.outbox.writes.len() - archived.Len() - len(p.outbox.dismissed()) + p.outbox.unreadable()
+	unsafe := p.outbox.writes.len() - archived.Len() - len(p.dismissed()) + p.outbox.unreadable()
 	unsafe += len(p.excluded().Marks) + len(p.carried.IDs())
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return
@@ -46,7 +46,7 @@ func (p *Phone) retire(released event.Spans) {
 	p.id.retired = true
 	p.id.save(p.store)
 	p.outbox.release(archived) // with no notices, since they are not on three phones
-	p.outbox.dropDismissed()
+	p.dropDismissed()
 	p.erase(released)
 	p.checkpoints.Clear()
 	p.eraseAccessLog()

@@ -7,8 +7,6 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
-	"lifeboat/internal/format/wire"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
 
@@ -66,15 +64,4 @@ func (p *Phone) dropBodiesUnlessDuty(it runstore.Item) bool {
 		p.reportSoon()
 	}
 	return true
-}
-
-// offerHeldAgain makes local again the writes that a server held for review because of the phone's role. That server may
-// since have been lost with its copies, or an operator may have accepted them.
-func (o *outbox) offerHeldAgain() {
-	for _, w := range o.writes.refused() {
-		if w.reason == wire.ErrHeldForReview.Error() {
-			w.reason = ""
-			o.setState(w, event.Local, event.Position{})
-		}
-	}
 }

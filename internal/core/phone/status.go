@@ -22,6 +22,7 @@ type Status struct {
 	Term       event.Term
 	// The outbox, by state.
 	Local, Stamped, SetAside int
+	Unreadable               int    // writes that the disk cannot give just now, which are in none of those
 	Copied                   int    // those of the outbox that other phones hold too
 	Carried                  int    // the writes that it holds for other phones
 	Phones                   int    // enrolled and not revoked
@@ -51,5 +52,6 @@ func (p *Phone) Status() Status {
 		s.Busy = l.busy() || l.unanswered > 0 || l.waiting
 	}
 	s.Local, s.Stamped, s.SetAside = p.outbox.writes.counts()
+	s.Unreadable = p.outbox.unreadable()
 	return s
 }

@@ -137,6 +137,9 @@ func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 // whichever came first, since it has put the event in the history.
 func (r *Roster) Rejected(id event.ID) bool { return r.rejected[id] && !r.reviewed[id] }
 
+// Accepted reports whether an operator has accepted an event under review.
+func (r *Roster) Accepted(id event.ID) bool { return r.reviewed[id] }
+
 // Flagged is the imported events of other sites' revoked phones, accepted or not. It is to be read and not kept.
 func (r *Roster) Flagged() map[event.ID]bool { return r.flagged }
 

@@ -40,7 +40,7 @@ var errNotJoined = phrase.Error("refusal.notJoined")
 // Config is what the app needs from where it runs.
 type Config struct {
 	Store  store.Store  // the engine's
-	Cache  store.Store  // for what can be made again; it must keep all of one sync or none of it
+	Cache  store.Store  // for the charts; it must keep all of one sync or none of it, and is nil if it could not be opened
 	Erased func() bool  // if set, reports that Store is gone for good
 	Shred  func() error // if set, destroys the keys of all that has been deleted from both stores
 	Dial   transport.Dialer
@@ -63,18 +63,19 @@ type Config struct {
 type App struct {
 	cfg Config
 
+	working      sync.Mutex // held for the whole of a Work, so that no sync takes half of a save
 	mu           sync.Mutex
 	host         *phonehost.Host   // nil until the phone has an identity
 	stopServing  func()            // from Config.StartHost
 	chartCache   *chartcache.Cache // see files
-	unfiled      []phone.Pending   // the outbox at the start, which the chart cache may not have saved
-	void         event.Spans       // the positions that servers' revocations keep out of the history
+	cache        store.Store       // see usableCache
+	ownWrites    ownWrites
+	void         event.Spans // the positions that servers' revocations keep out of the history
 	board        *board
 	others       otherWards
 	answers      map[event.Entity]*answer // the server's word on the charts that were asked for
 	open         opened
-	last         phone.Notice // how far the latest write has got
-	version      int          // changes whenever a screen may have to
+	version      int // changes whenever a screen may have to
 	pace         pace
 	listed       listed
 	behind       behind
@@ -90,7 +91,8 @@ type App struct {
 
 // Open starts the app on whatever its stores hold.
 func Open(cfg Config) (*App, error) {
-	a := &App{cfg: cfg, board: loadBoard(cfg.Cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
+	cache := usableCache(cfg.Cache)
+	a := &App{cfg: cfg, cache: cache, board: loadBoard(cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {
@@ -108,7 +110,7 @@ func (a *App) start() error {
 		return err
 	}
 	a.pace.asOf = p.Status().AsOf
-	a.unfiled = p.Outbox()
+	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
 	a.void = p.Roster().Void()
 	a.host, a.stopServing = a.startHost(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
@@ -122,12 +124,10 @@ func (a *App) budget() int64 { return cmp.Or(a.cfg.Budget, phone.DefaultBudget) 
 // files opens the chart cache when it is first wanted, which is after the board has been drawn.
 func (a *App) files() *chartcache.Cache {
 	if a.chartCache == nil {
-		a.chartCache = chartcache.Open(a.cfg.Cache, int(a.budget()/cacheShare), a.touch)
+		a.chartCache = chartcache.Open(a.cache, int(a.budget()/cacheShare), a.touch)
 		a.chartCache.Exclude(a.void)
-		for _, e := range a.unfiled {
-			a.chartCache.FileWrite(e.Event, now())
-		}
-		a.unfiled = nil
+		a.chartCache.Resume(a.ownWrites.self, now())
+		a.fileOutbox()
 	}
 	return a.chartCache
 }
@@ -147,6 +147,9 @@ func (a *App) Close() {
 	if host != nil {
 		stopServing()
 		host.Close()
+		a.working.Lock()
+		defer a.working.Unlock()
+		_ = a.cache.Sync() // nothing more can be done for what has just arrived
 	}
 }
 
@@ -182,8 +185,8 @@ func (a *App) report(out phone.Output) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range out.Notices {
-		if notice.ID == a.last.ID {
-			a.last = notice
+		if notice.ID == a.ownWrites.last.ID {
+			a.ownWrites.last = notice
 		}
 	}
 	for _, chart := range out.Charts {
@@ -220,8 +223,16 @@ func (a *App) routine(e *event.Entry) bool {
 	return e != nil && e.Position.Term == a.pace.term && e.Position.Seq != 0 && a.listed.fresh() && !list.Header.Held.Has(e.Position)
 }
 
-// site gives the fold the chart cache's charts and the roster's names.
+// site gives the fold the chart cache's charts and the roster's names. Its reads never fail: a chart that the disk cannot
+// give is behind, which the screen that shows it must say.
 func (a *App) site() clinic.Site {
+	return a.siteReading(func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil })
+}
+
+// strictSite is site for folds whose results are kept. It fails on such a chart.
+func (a *App) strictSite() clinic.Site { return a.siteReading(a.files().Read) }
+
+func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic.Site {
 	members := map[event.PhoneID]roster.Member{}
 	member := func(id event.ID) roster.Member {
 		m, ok := members[id.Phone]
@@ -238,7 +249,8 @@ func (a *App) site() clinic.Site {
 	bootOrder := a.bootOrder()
 	return clinic.Site{
 		Read: func(entity event.Entity) ([]event.Entry, error) {
-			return asWritten(a.files().History(entity), bootOrder), nil
+			history, err := read(entity)
+			return asWritten(history, bootOrder), err
 		},
 		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
 		Staffed:     stays.Among(a.wards()),
@@ -267,8 +279,8 @@ func (a *App) writtenOff() (lost event.Spans) {
 func (a *App) bootOrder() func(boot uint64) int {
 	ranks := sync.OnceValue(func() map[uint64]int {
 		ranks := map[uint64]int{}
-		for i, w := range a.outbox() {
-			ranks[w.Event.ID.Boot] = i + 1
+		for i, w := range a.unsaved() {
+			ranks[w.ID.Boot] = i + 1
 		}
 		return ranks
 	})

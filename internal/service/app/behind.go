@@ -34,8 +34,8 @@ func (b *behind) listChanged() {
 	clear(b.asked)
 }
 
-// needed is the charts that the ward's screens rest on: by the server's list, or by the phone's own board.
-func (a *App) needed() map[event.Entity]bool {
+// listedHere is the charts that the server's list gives to this ward.
+func (a *App) listedHere() map[event.Entity]bool {
 	if a.behind.ours == nil {
 		a.behind.ours = map[event.Entity]bool{}
 		list, _ := a.files().List()
@@ -45,7 +45,12 @@ func (a *App) needed() map[event.Entity]bool {
 			}
 		}
 	}
-	needed := maps.Clone(a.behind.ours)
+	return a.behind.ours
+}
+
+// needed is the charts that the ward's screens rest on: by the server's list, or by the phone's own board.
+func (a *App) needed() map[event.Entity]bool {
+	needed := maps.Clone(a.listedHere())
 	for entity, l := range a.board.Lines {
 		if l.Patient != nil && !l.Patient.InCare() {
 			continue
@@ -68,7 +73,7 @@ func (a *App) lagging() map[event.Entity]bool {
 		})
 		b.counted = true
 	}
-	b.folding = len(b.charts) > 0 || !a.listed.fresh() || b.folding && len(a.board.stale) > 0
+	b.folding = len(b.charts) > 0 || !a.listed.fresh() || a.board.overdue() || b.folding && len(a.board.stale) > 0
 	return b.charts
 }
 

@@ -19,7 +19,11 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-const boardKey = "board"
+const (
+	boardKey = "board"
+	// boardEdition goes up when the boards of earlier releases cannot be trusted, so that they are made afresh.
+	boardEdition = 1
+)
 
 // storedBoard is a board in its store. It is compressed, since most of it is alerts that say nearly the same.
 // Releases up to 0.6.0 stored the board itself.
@@ -31,10 +35,14 @@ type board struct {
 	Lines map[event.Entity]line
 	Ward  string     // the phone's, when the lines were folded
 	Basis event.Hash // of all that a fold goes by but the charts; see noticeBasis
+	// Unfolded is the charts that had changed since their lines were folded, when it was stored.
+	Unfolded []event.Entity
 
 	stale     map[event.Entity]bool           // their charts have changed
 	later     map[event.Entity]time.Duration  // and so have these, which are folded so long after it was loaded
+	failed    map[event.Entity]bool           // those of them that could not be read at the last try
 	loaded    time.Time                       // what has passed since does not change when the phone's clock is set
+	caughtUp  time.Time                       // when no line was last stale
 	inherited []event.Entity                  // folded before this start, perhaps by a release that folded differently
 	observed  map[event.Entity]event.Term     // of the last vital signs that came for a line
 	tied      map[event.Entity][]event.Entity // the chains of each chart of several that has been folded, on the board or not
@@ -55,9 +63,13 @@ func loadBoard(st store.Store) *board {
 	}
 	b.later = map[event.Entity]time.Duration{}
 	b.loaded = time.Now()
+	b.failed = map[event.Entity]bool{}
 	b.observed = map[event.Entity]event.Term{}
 	b.tied = map[event.Entity][]event.Entity{}
 	b.stale = map[event.Entity]bool{}
+	for _, entity := range b.Unfolded {
+		b.stale[entity] = true
+	}
 	b.inherited = slices.Collect(maps.Keys(b.Lines))
 	return b
 }
@@ -80,8 +92,14 @@ func (b *board) recheck() {
 	}
 }
 
+// overdue reports whether lines have waited so long to be folded that the board must not pass for current.
+func (b *board) overdue() bool {
+	return len(b.failed) > 0 || len(b.stale) > 0 && since(b.caughtUp) > listHolds-longestWait
+}
+
 // save gives the number of bytes that it stored.
 func (b *board) save(st store.Store) int {
+	b.Unfolded = slices.AppendSeq(slices.Collect(maps.Keys(b.stale)), maps.Keys(b.later))
 	record := pack.Record(storedBoard{Packed: pack.Deflate(pack.Encode(b))})
 	st.Put(boardKey, record)
 	return len(record)
@@ -164,12 +182,24 @@ func (l line) patientChains() []event.Entity {
 	return l.Unit.PatientChains
 }
 
-// refold folds a chart again, with all that is read with it. It cannot fail, since reading the chart cache cannot.
+// refold folds a chart again, with all that is read with it. If any of that cannot be read, the lines stay as they
+// are, and it is tried again later.
 func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *chartcache.Cache) {
 	delete(b.stale, entity)
+	delete(b.failed, entity)
+	if b.tryFold(site, entity, ward, files) != nil {
+		b.failed[entity] = true
+		b.later[entity] = time.Since(b.loaded) + redrawEvery
+	}
+}
+
+func (b *board) tryFold(site clinic.Site, entity event.Entity, ward string, files *chartcache.Cache) error {
 	switch record.TypeOf(entity) {
 	case record.UnitType:
-		units, _ := site.Blood().Donation(entity.Key)
+		units, err := site.Blood().Donation(entity.Key)
+		if err != nil {
+			return err
+		}
 		for _, u := range units {
 			b.tie(entity, u.Chains)
 			delete(b.stale, unit(u.Key))
@@ -182,7 +212,10 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 		}
 	case record.PatientType:
 		followed := b.follows(entity, files)
-		family, _ := site.Family(entity.Key)
+		family, err := site.Family(entity.Key)
+		if err != nil {
+			return err
+		}
 		for _, s := range family {
 			b.tie(entity, s.Chains)
 			b.tie(patient(s.Key), s.Chains)
@@ -190,15 +223,23 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 				files.Follow(entity, now()) // a correction has brought them back, and the server may be gone before its list says so
 				followed = true
 			}
-			if followed {
+			if followed && (s.Place.Ward != "" || !b.outlivesChart(s, files)) {
 				b.putPatient(s, ward)
 			}
 			if s.MergedInto == "" {
 				files.Relabel(s, namings(s, family))
 			}
 		}
-		b.recheckUnits(site, b.tied[entity], files)
+		return b.recheckUnits(site, b.tied[entity], files)
 	}
+	return nil
+}
+
+// outlivesChart reports whether a patient's line was folded from records that their chart has since lost to damage.
+func (b *board) outlivesChart(s clinic.Summary, files *chartcache.Cache) bool {
+	old := b.Lines[patient(s.Key)].Patient
+	return old != nil && s.Discharged == "" && s.MergedInto == "" && files.Card(patient(s.Key)).Owed &&
+		!slices.ContainsFunc(files.History(patient(s.Key)), func(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindRegister })
 }
 
 func (b *board) tie(entity event.Entity, chains []event.Entity) {
@@ -217,20 +258,24 @@ func (b *board) chainsOf(entity event.Entity) []event.Entity {
 
 // recheckUnits folds again the units that were given on some tied wristbands, which may be one patient's or several.
 // It makes nothing stale, or the units and the patients would have each other folded for ever.
-func (b *board) recheckUnits(site clinic.Site, chains []event.Entity, files *chartcache.Cache) {
+func (b *board) recheckUnits(site clinic.Site, chains []event.Entity, files *chartcache.Cache) error {
 	for _, chain := range chains {
 		for _, e := range files.History(chain) {
 			if record.KindOf(e.Kind) != record.KindTransfusion {
 				continue
 			}
 			for _, given := range unitsGiven([]*record.Record{record.NewRecord(&e)}) {
-				units, _ := site.Blood().Donation(given.Key)
+				units, err := site.Blood().Donation(given.Key)
+				if err != nil {
+					return err
+				}
 				for _, u := range units {
 					b.putUnit(u)
 				}
 			}
 		}
 	}
+	return nil
 }
 
 func (b *board) putUnit(u *blood.Unit) {

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -114,22 +115,25 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
 	self := engine.Self.Phone
+	labels := a.labels(engine)
+	maps.Copy(page.States, labels.unsaved)
 	for _, r := range *timeline {
 		page.noteTime(r)
 		if r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN) {
 			page.WithoutPIN = append(page.WithoutPIN, r.ID)
 		}
-		if r.Position.Seq == 0 && !r.Missing && a.files().IsPost(r.ID, self) {
-			page.States[r.ID] = posted
-		} else if r.ID.Phone == self {
-			page.States[r.ID] = event.Safe // nothing else leaves the outbox
+		state := labels.unsaved[r.ID]
+		switch {
+		case state != "":
+		case r.Position.Seq == 0 && !r.Missing && a.files().IsPost(r.ID, self):
+			state = posted
+		case r.ID.Phone == self && a.saved(r.ID, r.Position):
+			state = event.Safe
+		}
+		if state = labels.withPicture(state, pictureOf(r)); state != "" {
+			page.States[r.ID] = state
 		}
 	}
-	outbox := a.outbox()
-	for _, w := range outbox {
-		page.States[w.Event.ID] = shownState(w, engine)
-	}
-	page.notePictures(*timeline, outbox)
 	return page
 }
 

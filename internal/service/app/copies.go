@@ -22,7 +22,10 @@ func (a *App) copies(engine phone.Status) Copies {
 
 // shownState is the state that a write's label shows. Once the server has gone its stamp may be gone too, so it matters
 // more that the write has been copied.
-func shownState(w phone.Pending, engine phone.Status) event.State {
+func shownState(w phone.Progress, engine phone.Status) event.State {
+	if w.Verdict != phone.Unopposed {
+		return event.Refused
+	}
 	if w.Copied && (w.State == event.Local || w.State == event.Stamped && !serving(engine)) {
 		return event.Copied
 	}

@@ -15,10 +15,11 @@ import (
 // bandsUnchecked is said of a unit that went to two wristbands, by a phone that may lack their merge.
 var bandsUnchecked = phrase.Say("lacks.bandsUnchecked")
 
-// A Notice is one thing in the inbox: an alert, or a write of this phone's that the server refused.
+// A Notice is one thing in the inbox: an alert, or a write of this phone's that is not in the history.
 type Notice struct {
 	Alert   *record.Alert `json:"alert,omitempty"`
 	Refused event.ID      `json:"refused,omitzero"`
+	Held    bool          `json:"held,omitempty"` // the write awaits review, so the notice cannot be acknowledged
 	About   phrase.Phrase `json:"about"`
 	Entity  event.Entity  `json:"entity"`
 	Text    phrase.Phrase `json:"text"`
@@ -27,7 +28,7 @@ type Notice struct {
 
 // inbox puts conflicts and refusals before late arrivals, of which an outage leaves many. Then the newest comes first.
 func (a *App) inbox() []Notice {
-	notices := a.refusals()
+	notices := append(a.refusals(), a.lostWrites()...)
 	for entity, l := range a.board.Lines {
 		for _, alert := range l.Alerts {
 			if alert.Kind == record.AlertUnit && slices.ContainsFunc(l.patientChains(), a.files().Behind) {
@@ -58,20 +59,56 @@ func (a *App) inbox() []Notice {
 
 func (a *App) refusals() []Notice {
 	notices := []Notice{}
-	for _, w := range a.outbox() {
-		if w.State == event.Refused && !w.Dismissed {
-			what := clinic.Describe(record.NewRecord(&event.Entry{Event: w.Event}))
-			entity := w.Event.Entities[0]
-			text := phrase.Say("refusal.write", "record", what, "reason", w.Reason)
-			notices = append(notices, Notice{Refused: w.Event.ID, About: a.about(entity), Entity: entity, Text: text, Time: w.Event.Time})
+	for _, w := range a.unsaved() {
+		if w.Verdict == phone.Unopposed || w.Dismissed {
+			continue
 		}
+		n, ok := a.noticeOf(w.ID)
+		switch {
+		case !ok:
+			continue
+		case w.Verdict == phone.Held:
+			n.Text, n.Held = phrase.Say("refusal.held", "record", n.Text), true
+		case w.Verdict == phone.Rejected:
+			n.Text = phrase.Say("refusal.rejected", "record", n.Text)
+		default:
+			n.Text = phrase.Say("refusal.write", "record", n.Text, "reason", w.Reason)
+		}
+		n.About = a.about(n.Entity)
+		notices = append(notices, n)
 	}
 	return notices
 }
 
-// dismiss takes a refused write out of the inbox. The write stays on the phone until that retires.
+// noticeOf describes a write of the outbox. It reads each only once, since it may be a picture.
+func (a *App) noticeOf(id event.ID) (_ Notice, ok bool) {
+	if n, known := a.ownWrites.described[id]; known {
+		return n, true
+	}
+	e, ok := a.ownWrite(id)
+	if ok {
+		what := clinic.Describe(record.NewRecord(&event.Entry{Event: e}))
+		a.ownWrites.described[id] = Notice{Refused: id, Entity: e.Entities[0], Text: what, Time: e.Time}
+	}
+	return a.ownWrites.described[id], ok
+}
+
+func (a *App) lostWrites() (notices []Notice) {
+	for _, id := range a.ownWrites.lost {
+		w := a.files().Writes()[id]
+		notices = append(notices, Notice{Refused: id, About: a.about(w.Entities[0]), Entity: w.Entities[0], Text: phrase.Say("refusal.lost"), Time: w.Time})
+	}
+	return notices
+}
+
+// dismiss takes a refused or lost write out of the inbox. A refused one stays on the phone until that retires.
 func (a *App) dismiss(id event.ID) any {
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Dismiss(id) })
+	if slices.Contains(a.ownWrites.lost, id) {
+		a.files().WithdrawWrite(id)
+		a.saving.unsaved = true
+		a.followOutbox()
+	}
 	a.version++
 	return nil
 }
@@ -85,9 +122,4 @@ func (a *App) about(entity event.Entity) phrase.Phrase {
 		return phrase.Join(" ", name, phrase.Bracketed(entity.Key))
 	}
 	return phrase.Plain(entity.Key)
-}
-
-func (a *App) outbox() (writes []phone.Pending) {
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { writes = p.Outbox() })
-	return writes
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -34,17 +33,12 @@ func photos(timeline []*record.Record) []Photo {
 	return all
 }
 
-// notePictures gives a photo whose record is safe the state of its picture, which may wait long for room.
-func (p Page) notePictures(timeline []*record.Record, outbox []phone.Pending) {
-	for _, r := range timeline {
-		if r.Kind != kindPhoto || p.States[r.ID] != event.Safe {
-			continue
-		}
-		picture := event.Entity{Type: pictureType, Key: r.Field("picture")}
-		if i := slices.IndexFunc(outbox, func(w phone.Pending) bool { return slices.Contains(w.Event.Entities, picture) }); i >= 0 {
-			p.States[r.ID] = outbox[i].State
-		}
+// pictureOf gives the picture that a record names. It is zero unless the record is a photo.
+func pictureOf(r *record.Record) (picture event.Entity) {
+	if r.Kind == kindPhoto {
+		picture = event.Entity{Type: pictureType, Key: r.Field("picture")}
 	}
+	return picture
 }
 
 // A PictureQuery names a picture.

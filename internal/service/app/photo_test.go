@@ -82,5 +82,8 @@ func TestAPhotoIsNotSavedUntilItsPictureIs(t *testing.T) {
 		if states := ask[Chart](author, "chart", `{"key":"P","lines":10}`).States; states[fits] != event.Safe || states[waits] != event.Stamped {
 			t.Errorf("the photo that had room is %s, and the one that had none %s", states[fits], states[waits])
 		}
+		if receipt := ask[Status](author, "status", "null").Last; receipt != event.Stamped {
+			t.Errorf("the receipt says %s", receipt)
+		}
 	})
 }

@@ -8,11 +8,15 @@ func (a *App) eraseCharts() bool {
 	}
 	a.chartsErased = true
 	a.saving.abandon()
-	for key := range a.cfg.Cache.List() {
-		a.cfg.Cache.Delete(key)
+	if a.cfg.Cache != nil {
+		a.cache = a.cfg.Cache // even if it could not be read
 	}
+	for key := range a.cache.List() {
+		a.cache.Delete(key)
+	}
+	a.ownWrites.lost = nil
 	a.chartCache = nil
-	a.board = loadBoard(a.cfg.Cache)
+	a.board = loadBoard(a.cache)
 	a.saving = saving{}
 	a.behind = behind{}
 	a.listed = listed{}

@@ -12,7 +12,8 @@ import (
 	"lifeboat/internal/service/app/chartcache"
 )
 
-// What a save leaves out is filed again from the engine's runs at the next start, so saves can be far apart.
+// What a save leaves out is filed again at the next start, from the engine's runs and the chart cache's arrivals, so saves
+// can be far apart.
 const (
 	saveEvery = 15 * time.Second // at the most
 	// Bytes a second, while nothing would be hard to come by again. The browser writes each of them several times over.
@@ -30,8 +31,7 @@ type saving struct {
 	saved          time.Time
 	size           int // the bytes that a save would have written at the last look
 	unsaved        bool
-	fetched, filed int            // entries, since then
-	written        []event.Entity // charts with new writes of this phone's
+	fetched, filed int // entries, since then
 
 	step func() (struct{}, bool) // of the chart cache's tidying; nil unless a save is under way
 	stop func()
@@ -72,10 +72,10 @@ func (a *App) saveDue(engine phone.Status, visible bool) bool {
 func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync bool) {
 	s := &a.saving
 	if s.step == nil && !a.saveDue(engine, visible) {
-		return a.saveWritten()
+		return false
 	}
 	if s.step == nil {
-		a.files().Reserve(a.board.save(a.cfg.Cache))
+		a.files().Reserve(a.board.save(a.cache))
 		s.step, s.stop = iter.Pull(a.files().Tidy(now(), a.need()))
 	}
 	for _, more := s.step(); more; _, more = s.step() {
@@ -85,13 +85,14 @@ func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync boo
 	}
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.RunStore().Holdings().Sliced) })
 	a.files().Save()
-	a.board.save(a.cfg.Cache)
+	a.board.save(a.cache)
 	*s = saving{saved: time.Now()}
 	a.behind.counted = false
 	return true
 }
 
-// need says how much each chart matters. It allows for those that are opened while the chart cache is tidied.
+// need says how much each chart matters. It allows for those that are opened, or that the server's list gives to the
+// ward, while the chart cache is tidied.
 func (a *App) need() func(event.Entity) chartcache.Need {
 	needed := a.needed()
 	maps.Copy(needed, a.unsentCharts())
@@ -103,21 +104,11 @@ func (a *App) need() func(event.Entity) chartcache.Need {
 	}
 	return func(entity event.Entity) chartcache.Need {
 		switch {
-		case needed[entity] || a.open.has(entity) || a.board.shows(entity) && !alerted[entity]:
+		case needed[entity] || a.listedHere()[entity] || a.open.has(entity) || a.board.shows(entity) && !alerted[entity]:
 			return chartcache.Needed
 		case alerted[entity]:
 			return chartcache.Wanted
 		}
 		return chartcache.Spare
 	}
-}
-
-// saveWritten stores the charts that this phone has written to. Once a write is safe, the engine may keep only its index.
-func (a *App) saveWritten() (sync bool) {
-	for _, entity := range a.saving.written {
-		a.files().Flush(entity)
-		sync = true
-	}
-	a.saving.written = nil
-	return sync
 }

@@ -3,6 +3,7 @@ package app
 import (
 	"bytes"
 	"context"
+	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func newTestSite(t *testing.T, pageSize int) *testSite {
 	s := &testSite{t: t, root: root, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}}
 	s.cfg = server.Config{
 		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: record.EssentialKinds,
-		Care: clinic.Care{},
+		Care: clinic.Care{}, HandoverKeys: []*ecdh.PrivateKey{must(ecdh.X25519().GenerateKey(rand.Reader))},
 	}
 	s.start()
 	s.cfg.New = false
@@ -257,4 +258,9 @@ func (a offline) lockedChart(q Query) Chart {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.chart(q)
+}
+
+func (a *App) outbox() (writes []phone.Pending) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { writes = p.Outbox() })
+	return writes
 }

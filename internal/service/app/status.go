@@ -60,7 +60,7 @@ func (a *App) status() Status {
 		Enrolled: engine.Enrolled, Name: engine.Self.Name, Ward: engine.Self.Ward, Phones: engine.Phones, Bytes: engine.Bytes,
 		Online: serving(engine), Rebuilding: a.rebuilding(engine), AsOf: a.asOf(engine), Lacks: a.boardLacks(engine),
 		Refused: engine.Self.Revoked || !engine.Online && errors.Is(a.host.Trouble(), phone.ErrRefused),
-		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
+		Local:   engine.Local + engine.SetAside + engine.Unreadable + len(a.ownWrites.lost), Sending: engine.Stamped, Last: a.lastState(engine),
 		Reading: a.pace.unread > farBehind, Version: a.version,
 	}
 	s.Site = hex.EncodeToString(engine.Site[:])
@@ -79,6 +79,7 @@ func (a *App) status() Status {
 	for _, l := range a.board.Lines {
 		s.Inbox += len(l.Alerts)
 	}
+	s.Inbox += len(a.ownWrites.lost)
 	if engine.SetAside > 0 {
 		s.Inbox += len(a.refusals())
 	}

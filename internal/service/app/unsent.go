@@ -12,8 +12,8 @@ import (
 // to give them back. A picture is not among them, since it can be shown from the outbox.
 func (a *App) unsentCharts() map[event.Entity]bool {
 	charts := map[event.Entity]bool{}
-	for _, w := range a.outbox() {
-		for _, entity := range w.Event.Entities {
+	for _, w := range a.files().Writes() {
+		for _, entity := range w.Entities {
 			if !record.Folded(entity) {
 				continue
 			}
@@ -28,9 +28,12 @@ func (a *App) unsentCharts() map[event.Entity]bool {
 
 // unsent gives the outbox's writes on one entity.
 func (a *App) unsent(entity event.Entity) (entries []event.Entry) {
-	for _, w := range a.outbox() {
-		if slices.Contains(w.Event.Entities, entity) {
-			entries = append(entries, event.Entry{Event: w.Event})
+	for id, w := range a.files().Writes() {
+		if !slices.Contains(w.Entities, entity) {
+			continue
+		}
+		if e, ok := a.ownWrite(id); ok {
+			entries = append(entries, event.Entry{Event: e})
 		}
 	}
 	return entries

@@ -52,16 +52,20 @@ func (a *App) Work(on Occasion) (Status, error) {
 	if a.cfg.Erased != nil && a.cfg.Erased() {
 		return Status{Erased: true}, nil
 	}
+	a.working.Lock()
+	defer a.working.Unlock()
+	a.mu.Lock()
 	status, save, err := a.work(on)
+	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || save
+	cache := a.cache
+	a.mu.Unlock()
 	if save {
-		_ = a.cfg.Cache.Sync() // on failure the charts stay in memory, and the next save tries again
+		_ = cache.Sync() // on failure it all stays pending, and the next sync tries again
 	}
 	return status, err
 }
 
 func (a *App) work(on Occasion) (status Status, save bool, err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	if a.host == nil {
 		return status, false, errNotJoined
 	}
@@ -82,6 +86,10 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.notice(engine)
 	a.noticeWard(engine.Self.Ward)
 	a.noticeBasis()
+	a.files().Retry()
+	if a.ownWrites.followed != a.version {
+		a.followOutbox()
+	}
 	a.keepInTouch(on, engine)
 	a.keepSubscribed(engine)
 	a.file(until, func(it runstore.Item) bool { return it.Span.Len() <= smallItem })
@@ -140,7 +148,7 @@ func (a *App) noticeBasis() {
 	a.board.scores = scores
 	basis := event.Digest(pack.Encode([]any{
 		a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses), a.setting(roster.SettingDrugs), authors, unheard,
-		scores,
+		scores, boardEdition,
 	}))
 	if basis == a.board.Basis {
 		return
@@ -220,7 +228,7 @@ func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry,
 
 // fold brings stale lines of the board up to date, at least one.
 func (a *App) fold(until time.Time) {
-	site := a.site()
+	site := a.strictSite()
 	ward := a.host.Status().Self.Ward
 	a.board.ripen()
 	a.board.recheck()
@@ -234,8 +242,11 @@ func (a *App) fold(until time.Time) {
 		a.behind.counted = false
 		a.version++
 		if time.Now().After(until) {
-			return
+			break
 		}
+	}
+	if len(a.board.stale) == 0 {
+		a.board.caughtUp = time.Now()
 	}
 }
 

@@ -46,7 +46,7 @@ func (a *App) record(write func() ([]event.Event, error)) (last event.ID, _ erro
 		if last = e.ID; e.Entities != nil {
 			a.saving.abandon() // it began without knowing that these charts are needed
 			a.files().FileWrite(e, now())
-			a.saving.written = append(a.saving.written, e.Entities...)
+			a.saving.unsaved = true
 		}
 	}
 	a.pace.synced = time.Time{} // at once, but behind the answer
@@ -103,11 +103,10 @@ func (a *App) submitOne(w event.Write) (event.Event, error) {
 	if err != nil {
 		return event.Event{}, err
 	}
-	a.last = phone.Notice{ID: id}
-	for _, pending := range slices.Backward(a.outbox()) {
-		if pending.Event.ID == id {
-			return pending.Event, nil
-		}
+	a.ownWrites.last = phone.Notice{ID: id}
+	a.ownWrites.lastPicture = pictureOf(record.Draft(w.Kind, w.Body, w.Entities...))
+	if e, ok := a.ownWrite(id); ok {
+		return e, nil
 	}
 	return event.Event{ID: id}, nil
 }

@@ -86,7 +86,7 @@ func (s *sealer) putOutbox(p *phone.Phone) {
 	var writes []event.Event
 	size := 0
 	for _, w := range p.Outbox() {
-		if w.State == event.Refused {
+		if w.Verdict.Final() {
 			continue
 		}
 		writes = append(writes, w.Event)

@@ -32,7 +32,7 @@ func (p *Pool) addCarried() (locked stretch.Ranges) {
 		for _, e := range chain.Events {
 			digest := stretch.Digest(&e)
 			switch known, met := digests[e.ID]; {
-			case met && known != digest, author.Revoked && !author.Written.Has(e.ID), p.roster.RoleForbids(e.ID):
+			case met && known != digest, author.Revoked && !author.Written.Has(e.ID), p.roster.RoleForbids(e.ID), p.roster.Rejected(e.ID):
 				p.report.Aside = append(p.report.Aside, e.ID)
 			case !met:
 				digests[e.ID] = digest

@@ -118,7 +118,7 @@ func (p *Pool) applyRoster() {
 			p.outboxes[i] = nil
 		}
 		p.outboxes[i] = slices.DeleteFunc(p.outboxes[i], func(e event.Event) bool {
-			forbidden := p.roster.RoleForbids(e.ID)
+			forbidden := p.roster.RoleForbids(e.ID) || p.roster.Rejected(e.ID)
 			if forbidden {
 				p.report.Aside = append(p.report.Aside, e.ID)
 			}

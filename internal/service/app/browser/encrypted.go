@@ -26,14 +26,14 @@ type Encrypted struct {
 }
 
 // OpenEncrypted is OpenStore with encryption. It encrypts the records of an earlier release in the background.
-// A store that is only a cache is emptied if its key cannot be read. Any other is left as it is.
+// A store that is only a cache is emptied if its key is gone. Any other is left as it is.
 func OpenEncrypted(name string, small int, isCache bool) (*Encrypted, error) {
 	inner, err := OpenStore(name, small)
 	if err != nil {
 		return nil, err
 	}
 	key, allSound, err := inner.db.readKey()
-	if err != nil && isCache && cryptstore.HasEncrypted(inner) {
+	if errors.Is(err, errNoKey) && isCache && cryptstore.HasEncrypted(inner) {
 		inner.deleteAll()
 	}
 	if err != nil && !cryptstore.HasEncrypted(inner) {

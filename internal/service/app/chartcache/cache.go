@@ -19,6 +19,7 @@ const contentsKey = "contents-2"
 // A Cache has a card for every patient and blood unit that it has met, and the charts of those that it follows.
 type Cache struct {
 	store   store.Store
+	charts  staged
 	changed func(event.Entity, *event.Entry)
 	cards   map[event.Entity]*Card
 	trays   map[event.Entity][]byte // canonical entries that are not yet in the store
@@ -28,6 +29,9 @@ type Cache struct {
 	void    event.Spans  // positions that a revocation keeps out of the history
 
 	filedIDs map[event.Entity]map[event.ID]bool // see idsOn
+	failures map[event.Entity]failure
+	claims   map[event.Entity]claim
+	arrivals arrivals
 	decoded  decoded
 	again    rereading
 	space    space
@@ -59,6 +63,10 @@ type progress struct {
 	OwnPosts stretch.Ranges
 	// Assurance is how current all this is. Releases up to 0.6.0 stored none, and went by the time of the list.
 	Assurance *Assurance
+	// Writes is the phone's own that are not known to be safe.
+	Writes map[event.ID]Write
+	// Mended is false in the cache of a release up to 0.7.0: see mend.
+	Mended bool
 }
 
 func noProgress() progress { return progress{Slices: map[string]event.Span{}} }
@@ -82,8 +90,9 @@ func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *C
 	}
 	c := &Cache{
 		store: st, changed: changed, cards: map[event.Entity]*Card{}, trays: map[event.Entity][]byte{},
-		filedIDs: map[event.Entity]map[event.ID]bool{},
-		read:     saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
+		charts:   staged{beneath: st, changes: map[string][]byte{}},
+		filedIDs: map[event.Entity]map[event.ID]bool{}, failures: map[event.Entity]failure{}, claims: map[event.Entity]claim{},
+		read: saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
 	}
 	if c.read.Assurance == nil {
 		c.Assure(Assurance{AsOf: saved.AsOf})
@@ -116,7 +125,10 @@ func (c *Cache) Save() {
 	saved := contents{Cards: slices.Collect(maps.Values(c.cards)), Read: c.read, List: c.list, AsOf: c.asOf, Recent: c.space.recent}
 	if len(c.trays) > 0 {
 		saved.Cards = c.storedCards()
+	} else {
+		c.dropArrivals()
 	}
+	c.charts.commit()
 	packed := pack.Deflate(pack.Encode(saved))
 	c.store.Put(contentsKey, pack.Record(packed))
 	c.store.Delete(firstContentsKey)

@@ -53,6 +53,7 @@ func chartKey(entity event.Entity) string {
 }
 
 // History gives an entity's events in history order, once each, and then the writes that have no stamp.
+// A chart that cannot be read gives only what has come since it was stored, and is Behind; see also Read.
 // The caller may change the slice, but nothing that its entries point to.
 func (c *Cache) History(entity event.Entity) []event.Entry {
 	stamps := c.stamps(entity)
@@ -110,10 +111,11 @@ func (c *Cache) load(card *Card) (entries []event.Entry, err error) {
 func (c *Cache) frames(card *Card) (frames [][]byte, err error) {
 	key := chartKey(card.Entity)
 	if card.Unpacked {
-		frames, err = firstFrames(c.store, key)
+		frames, err = firstFrames(&c.charts, key)
 	} else {
-		err = pack.Load(c.store, key, &frames)
+		err = pack.Load(&c.charts, key, &frames)
 	}
+	c.noteRead(card.Entity, err)
 	switch {
 	case err == nil:
 		return frames, nil
@@ -150,7 +152,7 @@ func (c *Cache) Flush(entity event.Entity) {
 func (c *Cache) put(card *Card, frames [][]byte) {
 	record := pack.Record(frames)
 	key := chartKey(card.Entity)
-	c.store.Put(key, record)
+	c.charts.changes[key] = record
 	c.resize(card, len(key)+len(record)+store.Overhead)
 	card.Unpacked = false
 	if len(frames) == 1 {
@@ -162,14 +164,6 @@ func (c *Cache) put(card *Card, frames [][]byte) {
 // Filed is the stamps that are on an entity's chart.
 func (c *Cache) Filed(entity event.Entity) census.Tally {
 	return census.TallyOf(entity, c.stamps(entity))
-}
-
-// Have is the entries that the server need not send. A unit's that are owed may be bare.
-func (c *Cache) Have(entity event.Entity) census.Tally {
-	if isUnit(entity) && c.Card(entity).Owed {
-		return census.Tally{}
-	}
-	return c.Filed(entity)
 }
 
 // LeftOut is how many of an entity's entries were not kept, as care did not need them.

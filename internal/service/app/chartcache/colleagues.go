@@ -17,6 +17,18 @@ import (
 // FilePost files a colleague's write, unless it is here already. Where ours is true of an entity, that is followed in full.
 func (c *Cache) FilePost(e event.Event, now int64, ours func(e *event.Entry, entity int) bool) (filed bool) {
 	entry := &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))}
+	followed := make([]bool, len(e.Entities))
+	for i, entity := range e.Entities {
+		followed[i] = record.Folded(entity) && (isUnit(entity) || ours(entry, i))
+	}
+	if filed = c.filePost(e, now, followed); filed {
+		c.storeArrival(arrival{Event: e.Append(nil), Post: true, Ours: followed})
+	}
+	return filed
+}
+
+func (c *Cache) filePost(e event.Event, now int64, followed []bool) (filed bool) {
+	entry := &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))}
 	for i, entity := range e.Entities {
 		if !record.Folded(entity) || c.idsOn(entity)[e.ID] {
 			continue
@@ -26,7 +38,7 @@ func (c *Cache) FilePost(e event.Event, now int64, ours func(e *event.Entry, ent
 		if begins(e.Kind) && card.Vouched.Term == 0 && (!card.Met || c.hasOnlyPosts(card)) {
 			card.Vouched = c.listedThrough()
 		}
-		if isUnit(entity) || ours(entry, i) {
+		if followed[i] {
 			card.deepen(Full)
 		} else {
 			card.deepen(Brief)
@@ -98,6 +110,10 @@ func (c *Cache) DropUnstamped(entity event.Entity, drop func(event.ID) bool) {
 	if _, readable := c.decoded.charts[entity]; readable && dropped {
 		c.put(c.cards[entity], [][]byte{pack.Deflate(canonical)})
 		c.decoded.drop(entity)
+		if card := c.cards[entity]; canonical == nil && !card.Owed { // all that its card says came from those
+			c.unname(card)
+			card.Ward = ""
+		}
 		c.changed(entity, nil)
 	}
 }

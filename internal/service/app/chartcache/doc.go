@@ -4,7 +4,8 @@
 // So a chart comes from two sources. The server gives what care needs of it, however old, and the engine's runs add
 // what is new. The server's list of charts in use says when those two have left something out.
 //
-// Everything here can be made again from the engine's store and the server. None of it counts as a copy.
+// None of it counts as a copy. But with no server, colleagues' records and old charts cannot be had again, so a failed
+// read deletes nothing.
 //
 // # What is kept
 //

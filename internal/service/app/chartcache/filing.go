@@ -168,6 +168,7 @@ func (c *Cache) FileChart(chart phone.Chart, now int64) {
 	card.Order = chart.Order
 	c.read.Cleared = noted(c.read.Cleared, chart.Entity, chart.Cleared)
 	c.read.Sought = noted(c.read.Sought, chart.Entity, chart.Sought)
+	c.settleClaim(card)
 	c.changed(chart.Entity, nil)
 }
 
@@ -199,16 +200,6 @@ func (c *Cache) Sought(entity event.Entity) event.Spans {
 
 // Cleared is the written-off positions that the server has said can hide no entry of a chart.
 func (c *Cache) Cleared(entity event.Entity) event.Spans { return c.read.Cleared[entity] }
-
-// FileWrite files one of the phone's own writes, which need not have been stamped.
-func (c *Cache) FileWrite(e event.Event, now int64) {
-	for _, entity := range e.Entities {
-		c.Follow(entity, now)
-		c.noteBeginning(c.cards[entity], e.Kind)
-		c.cards[entity].noteAmendment(e.Kind)
-		c.file(c.cards[entity], &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
-	}
-}
 
 func (c *Cache) file(card *Card, e *event.Entry) {
 	if e.Position.Seq == 0 || !card.Tally.Has(e, card.Entity) {

@@ -66,8 +66,12 @@ func (c *Cache) listedThrough() (last event.Position) {
 }
 
 // Behind reports whether the server may have had entries of a chart, when it made the list, that the cache has not met.
+// So is a chart that cannot be read.
 func (c *Cache) Behind(entity event.Entity) bool {
 	card := c.Card(entity)
+	if c.Unreadable(entity) {
+		return true
+	}
 	if line, listed := c.list.Find(entity); listed {
 		return card.Tally.Lacks(line.Tally) > 0
 	}
@@ -101,7 +105,7 @@ func (c *Cache) MayHavePast(entity event.Entity) bool {
 func (c *Cache) Finished(entity event.Entity) bool {
 	_, listed := c.list.Find(entity)
 	news := func(e event.Entry) bool { return !c.list.Header.Held.Has(e.Position) }
-	return !listed && !slices.ContainsFunc(c.stamps(entity), news)
+	return !listed && !slices.ContainsFunc(c.stamps(entity), news) && !c.Unreadable(entity)
 }
 
 // Exclude keeps some positions out of every chart. They are not stored, and no chart is reported as changed.

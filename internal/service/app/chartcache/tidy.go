@@ -233,7 +233,8 @@ func (c *Cache) unfollow(card *Card) {
 	card.Order = nil
 	card.Unpacked = false
 	c.resize(card, 0)
-	c.store.Delete(chartKey(card.Entity))
+	c.charts.changes[chartKey(card.Entity)] = nil
+	delete(c.failures, card.Entity)
 	c.decoded.drop(card.Entity)
 	c.emptyTray(card.Entity)
 	delete(c.again.entities, card.Entity)
@@ -249,6 +250,7 @@ func (c *Cache) forget(card *Card) {
 	}
 	c.unname(card)
 	delete(c.cards, card.Entity)
+	delete(c.claims, card.Entity)
 	c.space.contents = max(0, c.space.contents-bytesInCard)
 }
 

@@ -49,8 +49,28 @@ func upgrade(st store.Store, to *contents) {
 	}
 }
 
-func firstFrames(st store.Store, key string) ([][]byte, error) {
+func firstFrames(st store.Getter, key string) ([][]byte, error) {
 	var canonical []byte
 	err := pack.Load(st, key, &canonical)
 	return [][]byte{pack.Deflate(canonical)}, err
+}
+
+// mend looks once through the full charts of a release up to 0.7.0. That listed no writes, and may have lost some. It
+// could also drop a chart's newest vital signs as if they were old, so a chart that leaves anything out is fetched again.
+func (c *Cache) mend(self event.PhoneID) {
+	if c.read.Mended {
+		return
+	}
+	for entity, card := range c.cards {
+		if card.Depth != Full {
+			continue
+		}
+		for _, e := range c.stamps(entity) {
+			if e.Position.Seq == 0 && !c.IsPost(e.ID, self) {
+				c.ListWrite(&e.Event)
+			}
+		}
+		card.Owed = c.LeftOut(entity) > 0 || card.Owed
+	}
+	c.read.Mended = len(c.failures) == 0
 }

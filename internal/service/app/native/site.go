@@ -15,7 +15,6 @@ import (
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/service/app"
 	"lifeboat/internal/storage/folder"
-	"lifeboat/internal/storage/store/atomicstore"
 	"lifeboat/internal/storage/store/cryptstore"
 	"lifeboat/internal/storage/store/diskstore"
 )
@@ -55,35 +54,16 @@ func openSite(cfg Config, name string) (_ *site, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := s.openCharts(); err != nil {
-		return nil, errors.Join(err, s.records.Close())
-	}
-	cache := atomicstore.Open(s.charts)
+	cache, shred := s.openCharts()
 	s.app, err = app.Open(app.Config{
-		Store: s.records, Cache: cache, Shred: cache.SyncAndPurge, Dial: link.Dialer{}.Dial, Zone: cfg.Zone, Clock: deviceClock(),
+		Store: s.records, Cache: cache, Shred: shred, Dial: link.Dialer{}.Dial, Zone: cfg.Zone, Clock: deviceClock(),
 		SyncPeriod: cfg.SyncPeriod, CopiedWhileRunning: folder.CopiedWhileRunning(s.dir), StartHost: s.startHost,
 	})
 	if err != nil {
-		return nil, errors.Join(err, s.records.Close(), s.charts.Close())
+		return nil, errors.Join(err, s.records.Close(), s.closeCharts())
 	}
 	s.noteStopped = folder.NoteRunning(s.dir)
 	return s, nil
-}
-
-func (s *site) chartsDir() string { return filepath.Join(s.dir, "charts") }
-
-// openCharts starts the chart cache afresh if it cannot be read, since the engine can make it again.
-func (s *site) openCharts() (err error) {
-	keys := keysOf(s.chartsDir(), s.cfg.Shell)
-	if s.charts, err = folder.OpenPhoneWith(keys, s.chartsDir(), diskstore.Options{}); err == nil {
-		return nil
-	}
-	s.cfg.Log.Warn("the chart cache cannot be read, and is made again", "error", err)
-	if err := folder.ErasePhone(keys, s.chartsDir()); err != nil {
-		return err
-	}
-	s.charts, err = folder.OpenPhoneWith(keys, s.chartsDir(), diskstore.Options{})
-	return err
 }
 
 // call runs one of a screen's requests.
@@ -158,12 +138,12 @@ func (s *site) close() error {
 	s.closed = true
 	s.app.Close()
 	defer s.noteStopped()
-	return errors.Join(s.records.Close(), s.charts.Close())
+	return errors.Join(s.records.Close(), s.closeCharts())
 }
 
 // erase deletes a closed site. The records go last, so that a phone that is stopped halfway still knows that it has retired.
 func (s *site) erase() error {
-	if err := folder.ErasePhone(keysOf(s.chartsDir(), s.cfg.Shell), s.chartsDir()); err != nil {
+	if err := s.eraseCharts(); err != nil {
 		return err
 	}
 	return errors.Join(os.RemoveAll(s.chartsDir()), folder.ErasePhone(keysOf(s.dir, s.cfg.Shell), s.dir))

@@ -34,7 +34,7 @@ type Bundle struct {
 	Roster []roster.Piece
 	Runs   []run.Run
 	Outbox []event.Event // its own writes that are not yet safe, oldest first
-	Aside  []event.ID    // those that a server refused
+	Aside  []event.ID    // those that were refused or rejected
 	Damage []string
 	// Shares is its symbols. They can be read only together with those of other phones.
 	Shares []share.Share `cbor:"-"`
@@ -85,7 +85,7 @@ func Of(p *phone.Phone) Bundle {
 		}
 	}
 	for _, w := range p.Outbox() {
-		if w.State == event.Refused {
+		if w.Verdict.Final() {
 			b.Aside = append(b.Aside, w.Event.ID)
 		} else {
 			b.Outbox = append(b.Outbox, w.Event)

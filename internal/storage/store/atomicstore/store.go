@@ -7,6 +7,7 @@
 package atomicstore
 
 import (
+	"errors"
 	"maps"
 	"strconv"
 	"sync"
@@ -37,13 +38,19 @@ type entry struct {
 	Slot uint64
 }
 
-// Open takes over a store, and drops whatever was put in it after the last complete Sync.
-func Open(beneath store.Store) *Store {
+// Open takes over a store, and drops whatever was put in it after the last complete Sync. If the index or any part of the
+// store is unreadable, it changes nothing and fails.
+func Open(beneath store.Store) (*Store, error) {
 	s := &Store{beneath: beneath, slots: map[string]uint64{}}
 	var index []entry
-	if pack.Load(beneath, indexKey, &index) != nil {
+	if err := store.Unread(beneath); err != nil { // that part may have a newer index
+		return nil, err
+	}
+	if err := pack.Load(beneath, indexKey, &index); errors.Is(err, store.ErrUnreadable) {
+		return nil, err
+	} else if err != nil {
 		index = nil
-		beneath.Put(indexKey, pack.Record(index)) // an index that was only unreadable must not come back, and name reused slots
+		beneath.Put(indexKey, pack.Record(index))
 	}
 	strays := maps.Clone(beneath.List())
 	delete(strays, indexKey)
@@ -55,7 +62,7 @@ func Open(beneath store.Store) *Store {
 	for key := range strays {
 		beneath.Delete(key)
 	}
-	return s
+	return s, nil
 }
 
 func slotKey(slot uint64) string { return strconv.FormatUint(slot, 10) }

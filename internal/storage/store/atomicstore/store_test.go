@@ -6,13 +6,14 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/atomicstore"
 	"lifeboat/internal/storage/store/memstore"
 	"lifeboat/internal/storage/store/storetest"
 )
 
 func subject(beneath *memstore.Store) storetest.Subject {
-	return storetest.Subject{Store: atomicstore.Open(beneath), SetFull: beneath.SetFull, Crash: func(r *rand.Rand) storetest.Subject {
+	return storetest.Subject{Store: mustOpen(beneath), SetFull: beneath.SetFull, Crash: func(r *rand.Rand) storetest.Subject {
 		beneath.Crash(r)
 		return subject(beneath)
 	}}
@@ -25,7 +26,7 @@ func TestContract(t *testing.T) {
 func TestACrashLeavesExactlyTheLastSyncAndNoStraySlots(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	beneath := memstore.New()
-	st := atomicstore.Open(beneath)
+	st := mustOpen(beneath)
 	synced := map[string][]byte{}
 	for range 3000 {
 		switch key := string([]byte{0xff, byte(r.IntN(8))}); r.IntN(8) {
@@ -34,7 +35,7 @@ func TestACrashLeavesExactlyTheLastSyncAndNoStraySlots(t *testing.T) {
 			synced, _ = storetest.Contents(st)
 		case 1:
 			beneath.Crash(r)
-			st = atomicstore.Open(beneath)
+			st = mustOpen(beneath)
 			if got, err := storetest.Contents(st); err != nil || !maps.EqualFunc(got, synced, bytes.Equal) {
 				t.Fatalf("after a crash the store has %x (%v), and the last sync had %x", got, err, synced)
 			}
@@ -58,7 +59,7 @@ func (c *purgeCounter) Purge() { c.purges++ }
 
 func TestEachRoundOfDeletionsIsPurgedOnce(t *testing.T) {
 	beneath := &purgeCounter{Store: memstore.New()}
-	st := atomicstore.Open(beneath)
+	st := mustOpen(beneath)
 	for round := 1; round <= 3; round++ {
 		st.Put("chart", []byte("private"))
 		st.Delete("chart")
@@ -67,5 +68,28 @@ func TestEachRoundOfDeletionsIsPurgedOnce(t *testing.T) {
 		if beneath.purges != round {
 			t.Fatalf("%d purges after %d rounds", beneath.purges, round)
 		}
+	}
+}
+
+func mustOpen(beneath store.Store) *atomicstore.Store {
+	st, err := atomicstore.Open(beneath)
+	if err != nil {
+		panic(err)
+	}
+	return st
+}
+
+func TestAFailedReadAtOpeningDeletesNothing(t *testing.T) {
+	beneath := memstore.New()
+	st := mustOpen(beneath)
+	st.Put("chart", []byte("penicillin"))
+	storetest.Must(t, st.Sync())
+	beneath.FailReads(func(string) bool { return true })
+	if _, err := atomicstore.Open(beneath); err == nil {
+		t.Error("it opened without its index")
+	}
+	beneath.FailReads(nil)
+	if value, err := mustOpen(beneath).Get("chart"); string(value) != "penicillin" {
+		t.Errorf("afterwards it gives %q, %v", value, err)
 	}
 }

@@ -1,0 +1,63 @@
+package native
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"lifeboat/internal/service/app"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/atomicstore"
+	"lifeboat/internal/storage/store/cryptstore"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+// This file has the chart cache's store.
+
+func (s *site) chartsDir() string { return filepath.Join(s.dir, "charts") }
+
+// openCharts gives the Cache and the Shred of an app.Config. A store that cannot be opened is kept for a later start,
+// since it may have colleagues' records that are nowhere else.
+func (s *site) openCharts() (_ store.Store, shred func() error) {
+	var cache *atomicstore.Store
+	err := app.Persist(func() (err error) {
+		cache, err = s.tryCharts()
+		return err
+	})
+	if err != nil {
+		s.cfg.Log.Warn("the stored charts cannot be read; they are left as they are, and charts are kept in memory until the next start", "error", err)
+		return nil, s.eraseCharts
+	}
+	return cache, cache.SyncAndPurge
+}
+
+func (s *site) tryCharts() (*atomicstore.Store, error) {
+	charts, err := folder.OpenPhoneWith(keysOf(s.chartsDir(), s.cfg.Shell), s.chartsDir(), diskstore.Options{})
+	if errors.Is(err, folder.ErrNoKey) || errors.Is(err, cryptstore.ErrWrongKey) {
+		s.cfg.Log.Warn("the chart cache has lost its key, and is made again", "error", err)
+		return nil, errors.Join(err, s.eraseCharts())
+	} else if err != nil {
+		return nil, err
+	}
+	cache, err := atomicstore.Open(charts)
+	if err != nil {
+		return nil, errors.Join(err, charts.Close())
+	}
+	s.charts = charts
+	return cache, nil
+}
+
+func (s *site) closeCharts() error {
+	if s.charts == nil {
+		return nil
+	}
+	return s.charts.Close()
+}
+
+func (s *site) eraseCharts() error {
+	if entries, err := os.ReadDir(s.chartsDir()); errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0 {
+		return nil
+	}
+	return folder.ErasePhone(keysOf(s.chartsDir(), s.cfg.Shell), s.chartsDir())
+}
