@@ -27,7 +27,9 @@
 //     mark: the first 8 bytes of the SHA-256 of its key in the store.
 //  2. The server fetches each mark once, with `AskExcluded`. A revoked phone is told of no revocation, so it is sent an `Ask`
 //     for its void positions, in each form that it holds them.
-//  3. The server seals again the entries that the revocation allows, and holds the others for review.
+//  3. The server seals again the entries that the revocation allows, and holds the others for review. One of those whose
+//     position is valid and missing goes back there once it is accepted (vacant.go). The rest get new positions, and are
+//     listed where they were.
 //  4. Once every event of the run is in the history and safe, it sends `DropExcluded`. It puts the void positions of such
 //     events on the roster as salvaged, after which they are no exception, and keep no phone from erasing itself.
 //  5. Once the mission is closed, it does not wait for an event that a run only names. It stores such a run, and any shares

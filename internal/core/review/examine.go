@@ -124,7 +124,7 @@ func (s *Salvager) Runs(o Opened) []OpenRun {
 
 // Reseal gives the valid entries of an excluded run that the history lacks, in new runs for the caller to keep.
 func (s *Salvager) Reseal(r OpenRun, signer run.Signer) (runs []run.Run) {
-	valid := s.valid(r)
+	valid := s.valid(r).Union(s.borneOut(r))
 	for _, span := range valid.Minus(s.history.Ledger.Held(valid)) {
 		runs = append(runs, signer.SealAll(ledger.Between(r.entries, span), run.Whole, codec.Quick)...)
 	}
@@ -141,7 +141,7 @@ func (s *Salvager) Examine(r OpenRun) {
 		s.noteUnsalvaged(e.Position, e.ID)
 		s.queue.noteVoid(e)
 		if e.Body != nil && !valid.Has(e.Position) && !s.history.HasEvent(e.ID) {
-			s.queue.Hold(&e.Event)
+			s.queue.holdEntry(e)
 		}
 	}
 	s.examined[runstore.MarkOf(r.run)] = ids

@@ -11,7 +11,7 @@ import (
 )
 
 // An event that a revoked server stamped gets a new position when it is accepted. Later ones name its old position in what
-// they had seen, so it is given a note of that.
+// they had seen, so it is given a note of that, and is listed there.
 
 // noteVoid stores where a revoked server had stamped an event.
 func (q *Queue) noteVoid(e *event.Entry) {
@@ -86,6 +86,10 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 	for _, e := range events {
 		former := positions[e.ID]
 		e.NoteFormerPositions(former...)
+		if len(former) > 0 && q.history.Opened(former[0].Term) {
+			was := event.Entry{Event: e, Position: former[0]}
+			e.NotePlace(was.Listed())
+		}
 		if len(former) > 0 && e.ID.Phone == 0 && len(e.Seen.Essential) == 0 {
 			// An outside write of 0.5.0 names nothing, and would be taken to follow all that is listed before it.
 			e.RestateSeen(event.Seen{All: e.Seen.All, Essential: event.Spans{former[0].Span()}.FromStart()})

@@ -17,7 +17,7 @@ func (s *Server) glean() {
 	if s.wasWorking || s.ledger.Behind() || s.terms.Open() == 0 {
 		return
 	}
-	s.keepGleaned(s.directory.gleaner.Glean())
+	s.sealInPlace(s.directory.gleaner.Glean())
 	s.listRelics(s.roster.ServerRevoked) // another server may have revoked them, or an earlier release
 }
 
@@ -43,9 +43,9 @@ func (s *Server) onSnapshotCollected(result guidance.Collected) {
 	s.rebuild.fetcher.Resurvey()
 }
 
-// keepGleaned seals, at their own positions, the written-off entries that a snapshot had.
-func (s *Server) keepGleaned(entries []event.Entry) {
-	var set event.Spans
+// sealInPlace takes into the history some missing entries that came with no valid seal, and gives their positions. They must be
+// in order.
+func (s *Server) sealInPlace(entries []event.Entry) (set event.Spans) {
 	for i := range entries {
 		set = set.Extend(entries[i].Position.Span())
 	}
@@ -55,6 +55,7 @@ func (s *Server) keepGleaned(entries []event.Entry) {
 			s.keepOwn(s.air.sealer.Signer().SealAll(entries[first:first+piece.Len()], run.Whole, codec.Quick))
 		}
 	}
+	return set
 }
 
 // awaitsSnapshot reports whether a retiring phone may have records in its snapshot that this server lacks or, once the

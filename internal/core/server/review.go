@@ -79,10 +79,14 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if len(events) != len(ids) {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}
-	events, err := s.fillHoles(events)
+	entries, events, err := s.rebuild.review.AtOwnPositions(events)
 	if err != nil {
 		return err
 	}
+	if events, err = s.fillHoles(events); err != nil {
+		return err
+	}
+	s.writes.replicator.AwaitOutside(s.sealInPlace(entries))
 	err = s.rebuild.review.Accept(events, func(e event.Event) event.Position {
 		if s.writes.sequencer.NeedsNewTerm(&e) {
 			s.renewTerm()

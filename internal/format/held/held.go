@@ -43,14 +43,21 @@ func Put(st store.Store, e *event.Event) int {
 
 // Read gives the event under a key.
 func Read(st store.Store, key string) (event.Event, error) {
-	record, err := store.Insist(st, key)
+	r, err := open(st, key)
 	if err != nil {
 		return event.Event{}, err
 	}
-	if len(record) == 0 || record[0] != recordFormat {
-		return event.Event{}, errFormat
-	}
-	r := event.NewReader(record[1:])
 	e := r.Event()
 	return e, r.Close()
+}
+
+func open(st store.Store, key string) (*event.Reader, error) {
+	record, err := store.Insist(st, key)
+	if err != nil {
+		return nil, err
+	}
+	if len(record) == 0 || record[0] != recordFormat {
+		return nil, errFormat
+	}
+	return event.NewReader(record[1:]), nil
 }
