@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ecdh"
 	"errors"
 	"strings"
 
@@ -30,10 +31,11 @@ func newPhoneExportCommand() *cobra.Command {
 				return err
 			}
 			var dealer *unlock.Dealer
+			var handoverKeys []*ecdh.PrivateKey
 			if k != nil {
-				dealer = k.Dealer()
+				dealer, handoverKeys = k.Dealer(), k.Keys().HandoverKeys()
 			}
-			history, err := rescue.Read(sources, dealer)
+			history, err := rescue.Read(sources, dealer, handoverKeys)
 			if err != nil {
 				return err
 			}
@@ -62,7 +64,7 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 		tell(cmd, "missing: entries %s to %d", gap.First(), gap.To)
 	}
 	for _, ids := range report.Locked {
-		tell(cmd, "missing: writes %s to %d, whose copies are locked for the site's servers; add the phone that wrote them", ids.At(ids.From), ids.To)
+		tell(cmd, "missing: writes %s to %d, whose copies are locked; name three of the site's phones or the one that wrote them, or give --kit", ids.At(ids.From), ids.To)
 	}
 	if report.Encrypted > 0 {
 		tell(cmd, "the copies on holders' phones are encrypted: name three of the site's phones, or give --kit")

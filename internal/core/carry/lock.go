@@ -17,26 +17,36 @@ const (
 	lockAhead = 3 * time.Hour
 )
 
-// LockOld encrypts the stretches that have been here for nearly a day, with a key that only the site's handover key opens.
+// Openers is the public keys for which stretches are locked.
+type Openers struct {
+	Handover [32]byte  // the site's servers'
+	Rescue   *[32]byte // which several phones give between them, if the site has so many
+}
+
+// LockOld encrypts the stretches that have been here for nearly a day.
 // A clock that has been set back counts as time gone by, since it does no harm to lock a stretch early.
-func (s *Store) LockOld(wall int64, handoverKey *[32]byte, random io.Reader) {
+func (s *Store) LockOld(wall int64, openers Openers, random io.Reader) {
 	olderThan := func(age time.Duration) []Item {
 		return slices.DeleteFunc(s.Items(), func(it Item) bool { return it.Locked || max(wall-it.Taken, it.Taken-wall) < age.Milliseconds() })
 	}
 	if len(olderThan(lockAfter)) > 0 {
-		s.lock(olderThan(lockAfter-lockAhead), handoverKey, random)
+		s.lock(olderThan(lockAfter-lockAhead), openers, random)
 	}
 }
 
 // LockAll is LockOld for a phone that may not read what it carries, however new.
-func (s *Store) LockAll(handoverKey *[32]byte, random io.Reader) {
+func (s *Store) LockAll(openers Openers, random io.Reader) {
 	if readable := slices.DeleteFunc(s.Items(), func(it Item) bool { return it.Locked }); len(readable) > 0 {
-		s.lock(readable, handoverKey, random)
+		s.lock(readable, openers, random)
 	}
 }
 
-func (s *Store) lock(items []Item, handoverKey *[32]byte, random io.Reader) {
-	key, err := stretch.NewKey(handoverKey, random)
+func (s *Store) lock(items []Item, openers Openers, random io.Reader) {
+	key, err := stretch.NewKey(&openers.Handover, random)
+	var spare stretch.SealedKey
+	if err == nil && openers.Rescue != nil {
+		spare, err = key.SealTo(openers.Rescue, random)
+	}
 	if err != nil {
 		return
 	}
@@ -46,6 +56,9 @@ func (s *Store) lock(items []Item, handoverKey *[32]byte, random io.Reader) {
 			continue
 		}
 		if st, err = st.Lock(key, random); err == nil {
+			if openers.Rescue != nil {
+				st = st.WithSpare(spare)
+			}
 			locked := it
 			locked.Locked, locked.Key = true, [8]byte(key.Sealed[:])
 			s.replace([]Item{it}, locked, pack.Record(st))

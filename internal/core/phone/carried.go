@@ -95,10 +95,15 @@ func (p *Phone) tendCarried(now clock.Now) {
 		return
 	}
 	p.lockedAt = now.Wall
-	switch key, ok := p.roster.HandoverKey(); {
+	key, ok := p.roster.HandoverKey()
+	openers := carry.Openers{Handover: key}
+	if rescue := p.RescueKey(); rescue.Quorum != 0 {
+		openers.Rescue = &rescue.Public
+	}
+	switch {
 	case ok && mayRead:
-		p.carried.LockOld(now.Wall, &key, p.cfg.Random)
+		p.carried.LockOld(now.Wall, openers, p.cfg.Random)
 	case ok:
-		p.carried.LockAll(&key, p.cfg.Random)
+		p.carried.LockAll(openers, p.cfg.Random)
 	}
 }

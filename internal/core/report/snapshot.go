@@ -42,6 +42,7 @@ type Snapshot struct {
 	guide      directory.Guide
 	lenders    []*directory.Snapshot
 	signer     trust.Server
+	notes      noteKeys
 	intruded   []event.ID // in the order of event.ID.Compare
 
 	afterFormerGaps event.Spans

@@ -86,15 +86,17 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 	for _, e := range events {
 		former := positions[e.ID]
 		e.NoteFormerPositions(former...)
-		if len(former) > 0 && q.history.Opened(former[0].Term) {
-			was := event.Entry{Event: e, Position: former[0]}
-			e.NotePlace(was.Listed())
-		}
 		if len(former) > 0 && e.ID.Phone == 0 && len(e.Seen.Essential) == 0 {
 			// An outside write of 0.5.0 names nothing, and would be taken to follow all that is listed before it.
 			e.RestateSeen(event.Seen{All: e.Seen.All, Essential: event.Spans{former[0].Span()}.FromStart()})
 		}
+		seen := e.Seen
 		unnoted.Restate(&e)
+		sawResent := !slices.Equal(seen.All, e.Seen.All) || !slices.Equal(seen.Essential, e.Seen.Essential)
+		if len(former) > 0 && q.history.Opened(former[0].Term) && !sawResent { // or it would come before what it had seen
+			was := event.Entry{Event: e, Position: former[0]}
+			e.NotePlace(was.Listed())
+		}
 		stamp(e)
 	}
 	return nil

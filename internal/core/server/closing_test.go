@@ -22,7 +22,7 @@ func (s *site) archive() event.Spans {
 	if err := archive.Write(&file, snapshot, ""); err != nil {
 		s.t.Fatal(err)
 	}
-	return must(archive.ReadBack(&file, snapshot.View, s.root.Key()))
+	return must(archive.ReadBack(&file, snapshot.View, s.root.Key(), nil))
 }
 
 func (s *site) closeMission(archived event.Spans) {

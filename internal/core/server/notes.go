@@ -26,6 +26,7 @@ func (s *Server) recordNoteKey(key roster.NoteKey) error {
 	if slices.ContainsFunc(s.roster.NoteKeys(), same) {
 		return nil
 	}
+	defer s.shareRosterWithAll()
 	return s.record(roster.Change{NoteKeys: []roster.NoteKey{key}})
 }
 

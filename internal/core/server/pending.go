@@ -1,5 +1,7 @@
 package server
 
+import "lifeboat/internal/format/roster"
+
 // Pending describes the operators' acts that are not yet known to be safe. They are in force here, and would be
 // undone if this server were lost now.
 func (s *Server) Pending() []string {
@@ -18,12 +20,16 @@ func (s *Server) Unsettled() (pending []string, soon bool) {
 	return s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe()), s.clients.CountOnline() >= witnesses.Quorum()
 }
 
+// SecureRecords sends the roster to every connected phone, and gives those of some of its records that are not yet safe.
+func (s *Server) SecureRecords(records roster.Vector) roster.Vector {
+	s.shareRosterWithAll()
+	return records.Minus(s.witnesses().Safe(records))
+}
+
 // shareActs gives every connected phone the acts that it lacks, such as those that came from another server.
 func (s *Server) shareActs() {
 	if !s.members.desk.TakeNews() {
 		return
 	}
-	for _, c := range s.clients.Seated() {
-		s.shareRoster(c)
-	}
+	s.shareRosterWithAll()
 }

@@ -12,6 +12,7 @@ func (s *Server) Snapshot() *Snapshot {
 	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.rebuild.review.Intruded())
 	snapshot.GuideBy(s.guide(), s.directory.trove.Names())
 	snapshot.SignAs(s.cfg.Identity)
+	snapshot.KeepNoteKeys(s.roster.NoteKeys(), s.cfg.Dealer)
 	return snapshot
 }
 

@@ -175,6 +175,10 @@ func (s *Server) announce(change roster.Change) error {
 // spreadRoster applies what has just been recorded, and sends it to every phone.
 func (s *Server) spreadRoster() {
 	s.rosterChanged()
+	s.shareRosterWithAll()
+}
+
+func (s *Server) shareRosterWithAll() {
 	for _, c := range s.clients.Seated() {
 		s.shareRoster(c)
 	}

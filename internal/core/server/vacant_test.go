@@ -43,6 +43,7 @@ func resealedUnheard(t *testing.T) (s *site, night []*phone.Phone, history []str
 	s.run(5 * time.Second)
 	keepOnly(night, entries[:20])
 	s.replaceFor(day...)
+	s.run(10 * time.Second)
 	s.pass(time.Hour)
 	stolen, _ := s.server.Roster().ServerOf(entries[0].Position.Term)
 	check(t, s.server.RevokeServer(s.root, stolen))

@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
@@ -21,6 +22,24 @@ type Import struct {
 	// missing record, or zero if none is missing.
 	Ended   bool           `cbor:"5,keyasint,omitempty"`
 	LastGap event.Position `cbor:"6,keyasint,omitzero"`
+	Locked  *LockedWrites  `cbor:"7,keyasint,omitempty"`
+}
+
+// LockedWrites is writes that a rescue knew of and could not read. The positions of a made-up term stand for them, in order.
+type LockedWrites struct {
+	_        struct{} `cbor:",toarray"`
+	IDs      stretch.Ranges
+	StandIns event.Term
+}
+
+// LockedWrites is those of every import.
+func (r *Roster) LockedWrites() (all []LockedWrites) {
+	for _, record := range r.imports.records {
+		if record.Locked != nil {
+			all = append(all, *record.Locked)
+		}
+	}
+	return all
 }
 
 // imports is what the roster's Import records add up to.

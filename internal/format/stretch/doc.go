@@ -17,7 +17,8 @@
 // The signature is over `lifeboat 1 stretch\n` and `[site, phone, boot, to, head(to)]`.
 // A holder that joins two chains keeps a break for that place: `[the last counter of the earlier,
 // its signature, the head before the later or null]`. `locked`, if it is there, is a sealed key, a nonce, and `[index,
-// bodies]` in a NaCl secret box. The sealed key is a NaCl sealed box of `stretch` and the key's 32 bytes.
+// bodies]` in a NaCl secret box. The sealed key is a NaCl sealed box of `stretch` and the key's 32 bytes, for the handover
+// key. The same for a rescue key follows, and then `spare key`, if the holder has one.
 //
 // A bundle is `[stretches with no writes in them, index, bodies]`. A holder may leave out the start of a stretch, and give the
 // head at that point.

@@ -20,9 +20,11 @@ const (
 	// keyLabel is sealed with each key. A server opens keys for holders, and must not open a handover file's by mistake.
 	keyLabel  = "stretch"
 	nonceSize = 24
+	// spareMark ends a locked stretch that has a spare key. Releases up to 0.7.0 added none.
+	spareMark = "spare key"
 )
 
-// A SealedKey is a Key's secret, which only the site's servers can open.
+// A SealedKey is a Key's secret, which only one private key opens.
 type SealedKey [box.AnonymousOverhead + len(keyLabel) + 32]byte
 
 // A Key locks stretches. A holder makes one, uses it, and forgets its secret.
@@ -37,9 +39,15 @@ func NewKey(handoverKey *[32]byte, random io.Reader) (k Key, err error) {
 	if _, err := io.ReadFull(random, k.Secret[:]); err != nil {
 		return k, err
 	}
-	sealed, err := box.SealAnonymous(nil, append([]byte(keyLabel), k.Secret[:]...), handoverKey, random)
-	copy(k.Sealed[:], sealed)
+	k.Sealed, err = k.SealTo(handoverKey, random)
 	return k, err
+}
+
+// SealTo seals the key to a public key.
+func (k Key) SealTo(public *[32]byte, random io.Reader) (s SealedKey, _ error) {
+	sealed, err := box.SealAnonymous(nil, append([]byte(keyLabel), k.Secret[:]...), public, random)
+	copy(s[:], sealed)
+	return s, err
 }
 
 // Open gets the key back, with whichever of some handover keys it was sealed for. A site has one for each kit that it has had.
@@ -68,11 +76,29 @@ func (s Stretch) SealedKey() (key SealedKey, ok bool) {
 	return key, len(s.Locked) >= len(key)+nonceSize
 }
 
-// Unlock undoes Lock on a server. A stretch that is not locked needs no key, and is returned as it is.
-func (s Stretch) Unlock(handoverKeys ...*ecdh.PrivateKey) (Stretch, error) {
+// WithSpare adds to a locked stretch its key as it is sealed to someone else.
+func (s Stretch) WithSpare(spare SealedKey) Stretch {
+	s.Locked = slices.Concat(s.Locked, spare[:], []byte(spareMark))
+	return s
+}
+
+// withoutSpare undoes WithSpare. The key is blank if there was none.
+func (s Stretch) withoutSpare() (_ Stretch, spare SealedKey) {
+	if rest, has := bytes.CutSuffix(s.Locked, []byte(spareMark)); has && len(rest) >= 2*len(spare)+nonceSize {
+		s.Locked, spare = rest[:len(rest)-len(spare)], SealedKey(rest[len(rest)-len(spare):])
+	}
+	return s, spare
+}
+
+// Unlock undoes Lock, with any private key that its key or the spare was sealed to. A stretch that is not locked needs none,
+// and is returned as it is.
+func (s Stretch) Unlock(private ...*ecdh.PrivateKey) (Stretch, error) {
 	if sealed, locked := s.SealedKey(); locked {
-		if key, ok := sealed.Open(handoverKeys...); ok {
-			return s.UnlockWith([]Key{key})
+		_, spare := s.withoutSpare()
+		for _, either := range []SealedKey{sealed, spare} {
+			if key, ok := either.Open(private...); ok {
+				return s.UnlockWith([]Key{{Sealed: sealed, Secret: key.Secret}})
+			}
 		}
 	}
 	return s.UnlockWith(nil)
@@ -88,7 +114,8 @@ func (s Stretch) UnlockWith(keys []Key) (Stretch, error) {
 	if !ok || i < 0 {
 		return s, ErrLocked
 	}
-	rest := s.Locked[len(sealed):]
+	bare, _ := s.withoutSpare()
+	rest := bare.Locked[len(sealed):]
 	plain, opened := secretbox.Open(nil, rest[nonceSize:], (*[nonceSize]byte)(rest), &keys[i].Secret)
 	var parts [2][]byte
 	if !opened || pack.Decode(plain, &parts) != nil {

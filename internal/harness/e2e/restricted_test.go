@@ -136,6 +136,15 @@ func TestARestrictedNoteCanBeCarriedToANewSite(t *testing.T) {
 	if fresh.await("whole", 1); !readsNote(open...) {
 		t.Error("the new site cannot open the note")
 	}
+	check(t, os.WriteFile(site.path("archive"), []byte(run(t, "export", "--data", fresh.dir, "--format", "archive")), 0o600))
+	if !readsNote("notes", "unlock", "--kit", site.kit, site.path("archive")) {
+		t.Error("the new site's kit does not open the imported note in its archive")
+	}
+	fresh.destroy()
+	second := site.blank("second", fresh.address())
+	if second.await("whole", 1); !readsNote("notes", "open", "--data", second.dir, "--reason", "follow-up", id) {
+		t.Error("the note's key was lost with the server")
+	}
 }
 
 func TestHoldersAloneBringBackANoteAndItsLogAfterTheKitHasChanged(t *testing.T) {

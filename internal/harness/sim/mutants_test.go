@@ -70,7 +70,7 @@ var mutants = []struct {
 		{"core/order/walk.go", "unplaced(lines),", "unplaced(lines[:0]),"},
 	}},
 	{"a term's number ignores the clock", check.ErrReordered, []edit{{"core/terms/overlap.go", "max(highest+1, t.clockNumber())", "highest + 1"}}},
-	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"core/review/examine.go", "s.queue.Hold(&e.Event)", ""}}},
+	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"core/review/examine.go", "s.queue.holdEntry(e)", ""}}},
 	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"core/terms/overlap.go", "if t.last == 0 {", "if true {"}}},
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"core/server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},

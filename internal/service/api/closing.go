@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/archive"
@@ -22,6 +24,7 @@ type checkedArchive struct {
 	Checkpoint string `json:"checkpoint,omitempty"`
 
 	positions event.Spans
+	keyring   restricted.Keyring
 }
 
 // closing says how far the mission is from its close.
@@ -76,11 +79,12 @@ func (a *api) readBack(r *http.Request, body io.Reader) (*checkedArchive, error)
 		return nil, err
 	}
 	defer release()
-	positions, err := archive.ReadBack(body, snap.View, a.host.Identity().Site)
+	keyring := snap.Keyring()
+	positions, err := archive.ReadBack(body, snap.View, a.host.Identity().Site, keyring)
 	if err != nil {
 		return nil, reply.With(http.StatusUnprocessableEntity, err)
 	}
-	checked := &checkedArchive{At: time.UnixMilli(a.host.Now().Wall).UTC(), Entries: positions.Len(), positions: positions}
+	checked := &checkedArchive{At: time.UnixMilli(a.host.Now().Wall).UTC(), Entries: positions.Len(), positions: positions, keyring: keyring}
 	if errSigned == nil && len(signed.Covers.Minus(positions)) == 0 {
 		checked.Checkpoint = string(signed.Text())
 	}
@@ -100,7 +104,12 @@ func (a *api) closeMission(w http.ResponseWriter, r *http.Request) error {
 	if checked == nil {
 		return reply.Errorf(http.StatusConflict, "no archive has been read back and checked; do that first")
 	}
-	return a.act(w, r, func(s *server.Server) error { return s.CloseMission(checked.positions) })
+	return a.act(w, r, func(s *server.Server) error {
+		if !bytes.Equal(checked.keyring, s.Snapshot().Keyring()) {
+			return archive.ErrLacksKeys
+		}
+		return s.CloseMission(checked.positions)
+	})
 }
 
 // A steadyReader takes a body of any length, and cuts off only a sender who has stalled.

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -23,15 +24,30 @@ type Source interface {
 	Entries(visit func(*event.Entry) error) error
 	// Authors names the site's phones.
 	Authors() map[event.PhoneID]string
+	// Keyring has the keys of the restricted notes that the site's kit cannot open by itself.
+	Keyring() restricted.Keyring
 	// SignArchive signs the hash of the lines that are not entries.
 	SignArchive(event.Hash) (trust.Cert, trust.Signature)
 }
 
 // header is the first line.
 type header struct {
-	Archive  string            `json:"archive"`
-	Standing string            `json:"standing"`
-	Authors  map[string]string `json:"authors"` // by the first part of an event's id
+	Archive  string             `json:"archive"`
+	Standing string             `json:"standing"`
+	Authors  map[string]string  `json:"authors"` // by the first part of an event's id
+	NoteKeys restricted.Keyring `json:"note_keys,omitempty"`
+}
+
+// MaxLine bounds a line. The first is the longest, if it has a key for each of very many imported notes.
+const MaxLine = 64 << 20
+
+// KeyringIn gives the keyring in an archive's first line. It is empty for any other line.
+func KeyringIn(line []byte) restricted.Keyring {
+	var first header
+	if json.Unmarshal(line, &first) != nil || first.Archive != version {
+		return nil
+	}
+	return first.NoteKeys
 }
 
 // A chartLine sums up one entity's entries.
@@ -77,7 +93,7 @@ func Write(w io.Writer, src Source, standing string) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	signed := sha256.New()
 	signedLines := json.NewEncoder(io.MultiWriter(out, signed))
-	first := header{Archive: version, Standing: standing, Authors: map[string]string{}}
+	first := header{Archive: version, Standing: standing, Authors: map[string]string{}, NoteKeys: src.Keyring()}
 	for phone, name := range src.Authors() {
 		first.Authors[fmt.Sprintf("%08x", uint32(phone))] = name
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/run/runtest"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -33,6 +34,8 @@ func (s source) Entries(visit func(*event.Entry) error) error {
 }
 
 func (source) Authors() map[event.PhoneID]string { return map[event.PhoneID]string{0xab: "amal"} }
+
+func (source) Keyring() restricted.Keyring { return nil }
 
 func (s source) SignArchive(sum event.Hash) (trust.Cert, trust.Signature) {
 	return s.server.Cert, s.server.Secret.Sign(trust.ForArchive, sum[:])

@@ -8,7 +8,8 @@
 //
 // An archive is JSON Lines, in UTF-8, with every record in the clear.
 //
-//   - The first line: `{"archive":"lifeboat 1","standing":…,"authors":{phone: name}}`.
+//   - The first line: `{"archive":"lifeboat 1","standing":…,"authors":{phone: name}}`. A site that has imported restricted
+//     notes adds `note_keys`: a restricted.Keyring in base64.
 //   - Each known entry by position, second stamps included:
 //     `{"position":…,"stamped":…,"essential":…,"id":…,"after":…,"time":…,"kind":…,"entities":[{"type":…,"key":…,"count":…}],"seen_all":…,"seen_essential":…,"fields":…,"body":…}`.
 //   - Each entity: `{"chart":{"type":…,"key":…},"count":…,"fingerprint":…}`: its number of entries, and its chart fingerprint.

@@ -12,6 +12,7 @@ import (
 	"io"
 
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -25,6 +26,8 @@ type Report struct {
 	Entries int      // in the archive
 	Later   int      // those of them that the checkpoint does not cover
 	Faults  []string // the first few
+
+	keyring restricted.Keyring
 }
 
 // Matches reports whether the archive is as it was written, and has exactly what the checkpoint covers.
@@ -48,13 +51,14 @@ type checker struct {
 // Verify holds an archive against an authentic checkpoint. An error means that it could not be read.
 func Verify(r io.Reader, c checkpoint.Checkpoint) (Report, error) {
 	lines := bufio.NewScanner(r)
-	lines.Buffer(make([]byte, 256<<10), 2*event.MaxLine)
+	lines.Buffer(make([]byte, 256<<10), MaxLine)
 	k := &checker{checkpoint: c, charts: charts{}, listed: map[event.Entity]chartLine{}, signed: sha256.New()}
 	var first header
 	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &first) != nil || first.Archive != version {
 		return Report{}, errors.Join(errNotAnArchive, lines.Err())
 	}
 	k.sign(lines.Bytes())
+	k.keyring = first.NoteKeys
 	for number := 2; lines.Scan(); number++ {
 		if err := k.take(lines.Bytes()); err != nil {
 			k.fault("line %d cannot be read: %v", number, err)

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"os"
@@ -86,6 +87,20 @@ func (c consent) holderKeys() (keys []run.Key) {
 	for public, shares := range c.shares {
 		if private := unlock.Combine(public, shares); private != nil {
 			keys = append(keys, unlock.HolderKeyOf(private))
+		}
+	}
+	return keys
+}
+
+// rescueKeys is the private half of each rescue key that the kit or the phones' shares give.
+func (c consent) rescueKeys() (keys []*ecdh.PrivateKey) {
+	for public, shares := range c.shares {
+		private := unlock.Combine(public, shares)
+		if private == nil && c.kit != nil {
+			private = c.kit.Private(public)
+		}
+		if private != nil {
+			keys = append(keys, private)
 		}
 	}
 	return keys

@@ -18,7 +18,7 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 // recordExtent puts on the roster how much history the former site had, before any of it is stamped. The site then says
 // what it lacks, whether the file had gaps or the import is cut short.
 func recordExtent(s *server.Server, survey Survey) error {
-	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited)}
+	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked}
 	_, recorded := s.Roster().ImportStart(record.Extent)
 	isNews := len(record.Extent.Union(record.Inherited).Minus(s.Roster().FormerExtent())) > 0
 	// What 0.6.0 imported has no notes, so it would all seem to be missing.
@@ -39,7 +39,7 @@ func (im *importer) recordEnd(ctx context.Context) error {
 	isNews := false
 	err := im.site.Do(ctx, func(s *server.Server) {
 		gaps := s.FormerGaps()
-		record.Found = record.Found.Intersect(gaps)
+		record.Found = record.Found.Union(unlockedSince(s)).Intersect(gaps)
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
 		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0

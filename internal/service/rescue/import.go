@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 )
@@ -65,7 +66,26 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 	if err == nil {
 		err = im.recordEnd(ctx)
 	}
+	if err == nil {
+		err = im.awaitRoster(ctx)
+	}
 	return im.events, err
+}
+
+// awaitRoster waits until what the import has put on the roster is safe too, such as the keys of restricted notes. An earlier
+// try may have recorded some of it, so it waits for the whole roster.
+func (im *importer) awaitRoster(ctx context.Context) error {
+	var unsafe roster.Vector
+	err := im.site.Do(ctx, func(s *server.Server) { unsafe = s.SecureRecords(s.Roster().Vector()) })
+	for began := time.Now(); err == nil && len(unsafe) > 0; {
+		if time.Since(began) > im.patience {
+			return fmt.Errorf("the events are on the server, but their keys and the note of what they lack are not safe: fewer than %d phones "+
+				"are awake; wake more, and run the import again", event.SafeCopies)
+		}
+		wake.After(ctx, pollEvery)
+		err = im.site.Do(ctx, func(s *server.Server) { unsafe = s.SecureRecords(unsafe) })
+	}
+	return err
 }
 
 type importer struct {

@@ -36,7 +36,8 @@ type Survey struct {
 	// Extent is every position that the export's site is known to have stamped. Inherited is the same for the sites that
 	// it had imported with gaps.
 	Extent, Inherited event.Spans
-	HasLinks          bool // some line says what its phone's boot followed
+	Locked            *roster.LockedWrites `json:",omitempty"`
+	HasLinks          bool                 // some line says what its phone's boot followed
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
 	AsNew bool
 }
@@ -99,6 +100,9 @@ func SurveyOf(export io.Reader) (Survey, error) {
 
 // noteExtent raises the last known sequence number of each term in which a line shows a position to have been stamped.
 func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
+	if line.locked != nil {
+		s.Locked = line.locked
+	}
 	stamped := line.gaps.Own
 	if !line.ForReview && !line.unstamped() {
 		stamped = slices.Concat(stamped, line.again, []event.Position{line.Position})

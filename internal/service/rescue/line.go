@@ -15,6 +15,7 @@ import (
 
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/restricted"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -32,6 +33,10 @@ func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()))
+	locked := h.Locked
+	if len(locked) > 0 {
+		gaps.Own = append(gaps.Own, standInsFor(locked, h.unsent))
+	}
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
 		untrusted := len(author.AfterItsRight(event.Spans{e.Position.Span()})) > 0
@@ -41,8 +46,8 @@ func (h *History) WriteLines(w io.Writer) error {
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
 		line = export.AddOpened(line, &e.Event, h.noteKeys)
-		line = bytes.TrimSuffix(gaps.AddTo(line), []byte("}\n"))
-		gaps = export.Gaps{}
+		line = bytes.TrimSuffix(nameLocked(gaps.AddTo(line), locked), []byte("}\n"))
+		gaps, locked = export.Gaps{}, nil
 		if e.ID.Phone != 0 && e.ID.Counter == 1 && e.After.Counter == 0 && !e.LinkUnknown() && h.showsBeginnings(e.Position.Term) {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
@@ -69,15 +74,16 @@ type Line struct {
 	Ward    string // its author's first
 	Copied  bool   // its author has been on more than one device
 
-	place     event.Place      // where its site listed it, but for any move before a later event of its phone
-	former    []event.Position // the positions that it had had before
-	again     []event.Position // its later stamps
-	seenAgain []event.Spans    // what the servers of those knew, if it is an outside write
-	linked    bool             // the export gives its After, even if that is none
-	seenAll   bool             // the export does not say what was seen
-	misplaced bool             // the export lists it at its position, and not at its place
-	gaps      export.Gaps      // on an export's first line
-	noteKey   []byte           // of a restricted note that the export opened
+	place     event.Place          // where its site listed it, but for any move before a later event of its phone
+	former    []event.Position     // the positions that it had had before
+	again     []event.Position     // its later stamps
+	seenAgain []event.Spans        // what the servers of those knew, if it is an outside write
+	linked    bool                 // the export gives its After, even if that is none
+	seenAll   bool                 // the export does not say what was seen
+	misplaced bool                 // the export lists it at its position, and not at its place
+	gaps      export.Gaps          // on an export's first line
+	locked    *roster.LockedWrites // on a rescue's
+	noteKey   []byte               // of a restricted note that the export opened
 }
 
 // unstamped reports whether the line is a write that a rescue found in an outbox. Its position is then made up.
@@ -114,6 +120,7 @@ func Lines(r io.Reader) iter.Seq2[Line, error] {
 // lineFields is what an export's line has besides its write.
 type lineFields struct {
 	export.Gaps
+	MissingWrites [][2]event.ID `json:"missing_writes"`
 	ID            event.ID
 	After         *event.ID
 	Position      event.Position
@@ -164,6 +171,9 @@ func parseLine(raw lines.Line) (Line, error) {
 		line.seenAgain = append(line.seenAgain, spansIn(again.Essential))
 	}
 	line.noteKey, _ = hex.DecodeString(in.NoteKey) // the import counts a note with no good key, and says so
+	if line.locked, err = in.locked(); err != nil {
+		return Line{}, err
+	}
 	line.Event, err = in.event(w)
 	return line, err
 }

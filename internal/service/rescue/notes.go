@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/service/archive"
 	"lifeboat/internal/service/export"
 )
 
@@ -21,16 +22,17 @@ var errNotAnExport = errors.New("that file is not a whole export in the format j
 // It returns how many those were, and how many notes there were in all.
 func UnlockNotes(w io.Writer, from io.Reader, kit *unlock.Dealer) (opened, notes int, err error) {
 	var keys []roster.NoteKey
-	for _, dealer := range kit.WithEarlier() {
-		keys = append(keys, roster.NoteKey{Key: dealer.NoteKey()})
-	}
 	out := bufio.NewWriter(w)
 	in := bufio.NewScanner(from)
-	in.Buffer(nil, 8*event.MaxLine) // an archive has each body as a string, with escapes
+	in.Buffer(nil, archive.MaxLine)
 	for in.Scan() {
 		line := append(bytes.Clone(bytes.TrimSpace(in.Bytes())), '\n')
-		if text := bytes.TrimPrefix(line, []byte("\ufeff")); len(text) > 1 && (text[0] != '{' || !gjson.ValidBytes(text)) {
+		text := bytes.TrimPrefix(line, []byte("\ufeff"))
+		if len(text) > 1 && (text[0] != '{' || !gjson.ValidBytes(text)) {
 			return opened, notes, errNotAnExport
+		}
+		if keys == nil && len(text) > 1 {
+			keys = archive.KeyringIn(text).Keys(kit)
 		}
 		if kind := gjson.GetBytes(line, "kind").Str; restricted.Is(kind) && !gjson.GetBytes(line, "opened").Exists() {
 			e := event.Event{Kind: kind, Body: []byte(gjson.GetBytes(line, "body").String())}

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -15,12 +16,17 @@ import (
 )
 
 // Read merges one or more phones, each given as its folder or as its rescue file. The kit's dealer may be nil.
-func Read(paths []string, kit *unlock.Dealer) (*History, error) {
+// Its handover keys open what holders locked under 0.7.0 or earlier.
+func Read(paths []string, kit *unlock.Dealer, handoverKeys []*ecdh.PrivateKey) (*History, error) {
 	consent := gatherConsent(paths, kit)
+	openers := append(consent.rescueKeys(), handoverKeys...)
 	pool := Pool{HolderKeys: consent.holderKeys()}
 	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
 	for _, path := range paths {
 		b, err := readPhone(path, consent)
+		for i, carried := range b.Carried {
+			b.Carried[i], _ = carried.Unlock(openers...) // one that stays locked is reported as missing
+		}
 		if err == nil && b.Site == (trust.Key{}) {
 			nameless = append(nameless, b)
 		} else if err == nil {

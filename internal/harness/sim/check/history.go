@@ -95,11 +95,19 @@ func (r *Record) byPosition(history []event.Entry) error {
 	for i := 1; i < len(history); i++ {
 		ahead := &history[i-1]
 		next := &history[i]
-		if next.Position.Before(ahead.Position) && !r.overtaken(r.writes[ahead.ID], ahead.Position) {
+		if at := r.listedAt(ahead); r.listedAt(next).Before(at) && !r.overtaken(r.writes[ahead.ID], at) {
 			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
 		}
 	}
 	return nil
+}
+
+// listedAt is an entry's position or, if a review has put it back where it was, that earlier one. It must truly have had it.
+func (r *Record) listedAt(e *event.Entry) event.Position {
+	if was, returned := e.Former(); returned && slices.Contains(r.writes[e.ID].stamps, was) {
+		return was
+	}
+	return e.Position
 }
 
 // overtaken reports whether a write that its phone made later has a stamp before the given one.

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/crypto/nacl/box"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/unlock"
@@ -32,14 +31,7 @@ type Locked struct {
 // only phone, and one that has yet to be welcomed by a server which deals keys.
 func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
 	plain := Of(p).Marshal()
-	var key unlock.RescueKey
-	if keys := p.Keys(); keys != nil {
-		for _, candidate := range keys.Rescue {
-			if candidate.Quorum <= phonesInUse(p.Roster())/2+1 {
-				key = candidate
-			}
-		}
-	}
+	key := p.RescueKey()
 	if key.Quorum == 0 {
 		return plain, nil
 	}
@@ -51,17 +43,6 @@ func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
 	body := pack.Encode(Locked{Key: key, Others: others, Box: sealed})
 	sum := event.Digest(body)
 	return slices.Concat([]byte(lockedMagic), sum[:], body), nil
-}
-
-// phonesInUse counts the enrolments that are neither revoked nor written off.
-func phonesInUse(known *roster.Roster) int {
-	inUse := map[event.PhoneID]bool{}
-	for _, m := range known.Members() {
-		if !m.Revoked && !m.WrittenOff {
-			inUse[m.Phone] = true
-		}
-	}
-	return len(inUse)
 }
 
 // ParseLocked reads a locked rescue file. It reports false for anything else, and for a damaged one.
