@@ -1,6 +1,6 @@
 # N599. The status can count safe writes as unsafe
 
-**Open.** Found by the soak, at seed 3528408.
+**Fixed**, as [R27](R27-safe-writes-counted-unsafe.md). Found by the soak, at seed 3528408.
 
 **It shows** as a status that counts eight unsafe entries for over three minutes, when every write is safe. Nothing is lost. The count is in memory, so a restart should clear it.
 
@@ -9,4 +9,4 @@
 
 **A likely fix** is to keep declared stamps by phone and not by link, and give up those that a later report leaves out.
 
-**Test.** `TestStampsThatNobodyDeclaresAnyMoreAreNotAwaited`, expected to fail.
+**Test.** `TestStampsThatNobodyDeclaresAnyMoreAreNotAwaited`.

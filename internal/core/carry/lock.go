@@ -20,7 +20,7 @@ const (
 // Openers is the public keys for which stretches are locked.
 type Openers struct {
 	Handover [32]byte  // the site's servers'
-	Rescue   *[32]byte // which several phones give between them, if the site has so many
+	Rescue   *[32]byte // which any three phones open, as they do a holder's runs; nil until the phone has its keys
 }
 
 // LockOld encrypts the stretches that have been here for nearly a day.

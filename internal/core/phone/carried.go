@@ -97,8 +97,8 @@ func (p *Phone) tendCarried(now clock.Now) {
 	p.lockedAt = now.Wall
 	key, ok := p.roster.HandoverKey()
 	openers := carry.Openers{Handover: key}
-	if rescue := p.RescueKey(); rescue.Quorum != 0 {
-		openers.Rescue = &rescue.Public
+	if keys := p.Keys(); keys != nil && len(keys.Rescue) > 0 {
+		openers.Rescue = &keys.Rescue[len(keys.Rescue)-1].Public
 	}
 	switch {
 	case ok && mayRead:

@@ -3,7 +3,6 @@ package replication
 import (
 	"testing"
 
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,5 +15,7 @@ func TestStampsThatNobodyDeclaresAnyMoreAreNotAwaited(t *testing.T) {
 	c.receipts.Reset(phone)
 	c.receipts.Declare(phone, nil)
 	c.receipts.HandedOver(phone)
-	knownbug.Expect(t, "N599", len(c.Unsafe()) == 0, "%v is still awaited", c.Unsafe())
+	if len(c.Unsafe()) > 0 {
+		t.Errorf("%v is still awaited", c.Unsafe())
+	}
 }

@@ -31,6 +31,8 @@ const (
 type Receipts struct {
 	replicator *Replicator
 	authors    clients.Notes[*clients.Session, author]
+	// declared is the stamps that each phone has declared since it last handed over, on any connection.
+	declared map[event.PhoneID]event.Spans
 
 	debtors clients.Queue // the sessions that are owed receipts
 	carried time.Duration // when a receipt last went with a long index
@@ -57,7 +59,9 @@ type author struct {
 }
 
 // NewReceipts makes the receipts for a replicator's entries.
-func NewReceipts(r *Replicator) *Receipts { return &Receipts{replicator: r} }
+func NewReceipts(r *Replicator) *Receipts {
+	return &Receipts{replicator: r, declared: map[event.PhoneID]event.Spans{}}
+}
 
 // Owe notes that a session's writes have positions. Some are fresh: they had none before.
 func (t *Receipts) Owe(c *clients.Session, placed, fresh event.Spans) {
@@ -87,6 +91,7 @@ func (t *Receipts) Owes(c *clients.Session) bool { return len(t.authors.Of(c).ow
 // Declare takes a session's word, at the start of a term, on which of its writes are stamped and not yet safe.
 func (t *Receipts) Declare(c *clients.Session, stamped event.Spans) {
 	t.authors.Of(c).pending = stamped
+	t.declared[c.Client.Member.Phone] = t.declared[c.Client.Member.Phone].Union(stamped)
 	t.unsafe.Add(c)
 	t.replicator.anchor(stamped)
 	t.replicator.Await(stamped)
@@ -97,16 +102,20 @@ func (t *Receipts) Declare(c *clients.Session, stamped event.Spans) {
 func (t *Receipts) HandedOver(c *clients.Session) {
 	r := t.replicator
 	a := t.authors.Of(c)
-	left := a.pending.Minus(r.history.Ledger.Known())
-	if len(left) == 0 {
+	phone := c.Client.Member.Phone
+	unknown := a.pending.Union(t.declared[phone]).Minus(r.history.Ledger.Known())
+	if len(unknown) == 0 {
+		delete(t.declared, phone)
 		return
 	}
+	left := unknown
 	a.pending = a.pending.Minus(left)
 	for _, h := range r.clients.All { // a clone may have the same write, and yet be answered at its first position
-		if h.Session != nil && h.Member.Phone == c.Client.Member.Phone {
+		if h.Session != nil && h.Member.Phone == phone {
 			left = left.Minus(t.Pending(h.Session))
 		}
 	}
+	t.declared[phone] = unknown.Minus(left)
 	r.unsafe = r.unsafe.Minus(left)
 	r.backlog = r.backlog.Minus(left)
 }

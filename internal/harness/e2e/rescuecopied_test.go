@@ -13,7 +13,7 @@ func TestARescueGetsWhatHoldersCarryOrItsNewSiteSaysThatItLacksThat(t *testing.T
 	holders := old.enrolAs(first, "holder", "driver", "cook")
 	nurse := carers[0]
 	write("safe", 1, carers[1])
-	first.awaitHubs(4)
+	first.awaitHubs(2)
 	rescue := func(phones ...string) (stdout, stderr string) {
 		args := []string{"phone", "export", "--partial"}
 		for _, name := range phones {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/crypto/nacl/box"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/unlock"
@@ -31,7 +32,14 @@ type Locked struct {
 // only phone, and one that has yet to be welcomed by a server which deals keys.
 func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
 	plain := Of(p).Marshal()
-	key := p.RescueKey()
+	var key unlock.RescueKey
+	if keys := p.Keys(); keys != nil {
+		for _, candidate := range keys.Rescue {
+			if candidate.Quorum <= phonesInUse(p.Roster())/2+1 {
+				key = candidate
+			}
+		}
+	}
 	if key.Quorum == 0 {
 		return plain, nil
 	}
@@ -43,6 +51,17 @@ func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
 	body := pack.Encode(Locked{Key: key, Others: others, Box: sealed})
 	sum := event.Digest(body)
 	return slices.Concat([]byte(lockedMagic), sum[:], body), nil
+}
+
+// phonesInUse counts the enrolments that are neither revoked nor written off.
+func phonesInUse(known *roster.Roster) int {
+	inUse := map[event.PhoneID]bool{}
+	for _, m := range known.Members() {
+		if !m.Revoked && !m.WrittenOff {
+			inUse[m.Phone] = true
+		}
+	}
+	return len(inUse)
 }
 
 // ParseLocked reads a locked rescue file. It reports false for anything else, and for a damaged one.
