@@ -46,6 +46,9 @@ type Chart struct {
 	seconds []event.Entry // later stamps of its events, which apply nothing
 }
 
+// Lacking reports whether the chart lacks an entry, or may.
+func (c Chart) Lacking() bool { return c.MayLack || c.Standing.Missing > 0 }
+
 // Early says what a chart rests on that has what care needs before it has everything. It has every essential entry
 // that the phones heard so far know of, and every entry that was stamped from Since on but for some large attachments.
 type Early struct {

@@ -1,8 +1,8 @@
 package charts
 
 import (
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/format/directory"
+	"sync"
+
 	"lifeboat/internal/model/event"
 )
 
@@ -10,18 +10,24 @@ import (
 // hundreds of blood units that a long stay names: in a rebuild each turn on the server's thread takes milliseconds.
 type Glance struct {
 	Weight func(event.Entity) int64 // about the memory of what Read would bring from the disk
-	Read   func(event.Entity) ([]event.Entry, error)
+	// Read fails for a chart that may lack anything, since its reader must then learn what.
+	Read func(event.Entity) (_ []event.Entry, whole bool)
 }
 
-// NewGlance reads charts with no standing. If lend is set, the directory's snapshot stands in for entries that have not come.
-func NewGlance(h *history.History, read event.ChartReader, snapshot *directory.Snapshot, lend bool) Glance {
-	known := h.Ledger.Known()
-	extent := h.Extent
-	return Glance{Weight: h.Ledger.View().FiledWeight, Read: func(entity event.Entity) ([]event.Entry, error) {
-		entries, err := read(entity, nil)
-		if merged, _, ok := snapshot.Lend(entity, entries, known, extent); ok && lend {
-			entries = merged
+// Glance is cheap to take.
+func (s Source) Glance(read event.ChartReader) Glance {
+	standings := s.Standings()
+	nothingMissing := sync.OnceValue(func() bool {
+		_, alike := standings.Alike()
+		return alike
+	})
+	return Glance{Weight: s.History.Ledger.View().FiledWeight, Read: func(entity event.Entity) ([]event.Entry, bool) {
+		if !nothingMissing() {
+			if chart, err := standings.Of(entity); err != nil || chart.Lacking() {
+				return nil, false
+			}
 		}
-		return entries, err
+		entries, err := read(entity, nil)
+		return entries, err == nil
 	}}
 }

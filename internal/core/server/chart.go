@@ -49,10 +49,7 @@ func (s *Server) Deferring() bool { return s.ledger.Deferring() }
 
 // Glance gives each chart as EarlyChart does, with no standing.
 func (s *Server) Glance() Glance {
-	read := s.chartsOf(s.ledger.View().AsDecoded().ForFewCharts())
-	snapshot := s.guide().Snapshot()
-	lend := len(snapshot.Covers) > 0 && s.standing().Unsettled()
-	return charts.NewGlance(s.history, read, snapshot, lend)
+	return s.chartSource(s.standing()).Glance(s.chartsOf(s.ledger.View().AsDecoded().ForFewCharts()))
 }
 
 // Version changes whenever any chart's entries do.

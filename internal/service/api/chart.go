@@ -337,6 +337,9 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	if c.Patient != nil {
 		c.Patient.Doubt(doubt)
 	}
+	if err := a.judgeBags(ctx, c, read); err != nil {
+		return err
+	}
 	if st.State == server.Rebuilding && c.Early == nil {
 		return a.hurry(ctx, c, read)
 	}

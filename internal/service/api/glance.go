@@ -34,6 +34,5 @@ func (g *glancer) read(ctx context.Context, a *api, e event.Entity) ([]event.Ent
 		return nil, false
 	}
 	g.bytes += size
-	entries, err := g.glance.Read(e)
-	return entries, err == nil
+	return g.glance.Read(e)
 }

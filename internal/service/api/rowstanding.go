@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -17,7 +18,7 @@ import (
 type rowStanding struct {
 	State   server.State `json:"state"`
 	Missing int          `json:"missing"`  // entries that are known to be this chart's
-	MayLack bool         `json:"may_lack"` // others could be
+	MayLack bool         `json:"may_lack"` // others could be, or a patient's units of blood may lack some
 }
 
 const (
@@ -81,7 +82,7 @@ func standingOf(standings charts.Standings, chains []event.Entity) (_ rowStandin
 		}
 	}
 	st, mayLack := read.standing(chains[0])
-	return rowStanding{State: st.State, Missing: st.Missing, MayLack: mayLack}, nil
+	return rowStanding{State: st.State, Missing: st.Missing, MayLack: mayLack || len(read.lackingBags()) > 0 && record.TypeOf(chains[0]) == record.PatientType}, nil
 }
 
 // appendTo adds the standing to a row's JSON object.

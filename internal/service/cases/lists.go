@@ -39,7 +39,7 @@ const AlertsOfAKind = 10
 type Row struct {
 	_      struct{} `cbor:",toarray"`
 	JSON   []byte
-	Chains []event.Entity
+	Chains []event.Entity // its own, and then those of any blood that a patient was given
 	Wards  []string
 	// Edition is a random number that changes whenever the row's chart may have.
 	Edition uint64
@@ -129,7 +129,14 @@ func encodeRow[State any](state *State, chains []event.Entity, wards []string) (
 }
 
 func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (items, []event.Entity, error) {
-	site, _ = site.Within(read, clinic.Need{SkipLeft: true})
+	var bags []event.Entity
+	notingBags := func(chain event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		if record.TypeOf(chain) == record.UnitType {
+			bags = append(bags, chain)
+		}
+		return read(chain, thin)
+	}
+	site, _ = site.Within(notingBags, clinic.Need{SkipLeft: true})
 	site.AlertsOfAKind = AlertsOfAKind
 	inCare, chains, err := site.Rows(patient.Key)
 	if err != nil {
@@ -138,7 +145,7 @@ func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (
 	rows := items{}
 	for _, sum := range inCare {
 		rank := string(rune('9' - sum.Urgency()))
-		if rows[boardPrefix+rank+sum.Key], err = encodeRow(&sum, chains, sum.Wards()); err != nil {
+		if rows[boardPrefix+rank+sum.Key], err = encodeRow(&sum, slices.Concat(chains, bags), sum.Wards()); err != nil {
 			return nil, nil, err
 		}
 	}
