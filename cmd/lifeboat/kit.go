@@ -48,7 +48,7 @@ func newKitCheckCommand() *cobra.Command {
 			for _, site := range usbcopy.Copies(copyDir, replacement, k.Root()) {
 				err = errors.Join(err, checkCopy(cmd, copyDir, site))
 			}
-			return err
+			return errors.Join(err, usbcopy.CheckOpens(copyDir, replacement, k.Root()))
 		},
 	}
 	requiredFlag(cmd, &path, "kit", "the kit's `FILE`")

@@ -30,10 +30,12 @@ func reach(cmd *cobra.Command, dir string, wait time.Duration) (*control.Client,
 	defer cancel()
 	client := control.NewClient(dir)
 	for began := time.Now(); ; wake.After(ctx, 20*time.Millisecond) {
-		_, err := client.Role(ctx)
+		role, err := client.Role(ctx)
 		switch {
-		case err == nil:
+		case err == nil && role.Locked:
 			return client, offerKit(cmd, dir, client)
+		case err == nil: // the command may want another kit than the server's, as for an older file
+			return client, nil
 		case !errors.Is(err, control.ErrNotRunning):
 			return client, err
 		case folder.IsPhone(dir):

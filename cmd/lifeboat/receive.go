@@ -49,7 +49,7 @@ func newReceiveCommand() *cobra.Command {
 	}
 	serverDataFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
-	cmd.Flags().StringVar(&kitPath, "kit", "", "the site's kit `FILE`; after a server's revocation, it opens the file of a phone that never knew this server")
+	cmd.Flags().StringVar(&kitPath, "kit", "", "the kit `FILE` that the phone last knew of; after a server's revocation or a change of kit, it opens the file of a phone that never knew this server")
 	return cmd
 }
 
@@ -68,7 +68,7 @@ func fileKey(file io.ReaderAt, kitPath string) ([]byte, error) {
 	}
 	key, err := lock.Unlock(nil, k.Root())
 	if errors.Is(err, handover.ErrNeedsKit) {
-		err = handover.ErrDamaged
+		err = errors.New("that kit does not open the file: give the kit that the phone last knew of, which may be an older one; if this is it, the file is damaged")
 	}
 	return key[:], err
 }

@@ -22,8 +22,8 @@ func newUnlockCommand() *cobra.Command {
 			"With none in reach it waits, and this gives it the key from the kit.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return change(cmd, dir, func(context.Context, *control.Client) error {
-				return confirm(cmd, nil, "The server has its key.")
+			return change(cmd, dir, func(_ context.Context, client *control.Client) error {
+				return confirm(cmd, offerKit(cmd, dir, client), "The server has its key.") // even one that is open refuses a wrong kit
 			})
 		},
 	}

@@ -39,7 +39,7 @@ func (c KitChange) message() []byte {
 type kits struct {
 	kitChanges []Act              // all that are well signed, in force or not
 	kit        trust.Lineage      // of the kit in force: the latest that is trusted and has a change on the roster
-	outOfKit   map[trust.Key]bool // the servers that are revoked only because of their kit
+	outOfKit   map[trust.Key]bool // the servers that are revoked only because of their kit, and that no change names
 }
 
 // TrustKit puts in force every change that leads to a kit, whether the roster has it now or gets it later.
@@ -85,13 +85,20 @@ func (r *Roster) KitChanges() []Act { return slices.Clip(r.kitChanges) }
 // allowedToKit is what stays valid of the work of the kit that the site had after n changes, which must have been replaced.
 // If two servers have recorded the same change, what either allows stays valid.
 func (r *Roster) allowedToKit(n int) (allowed Revocation) {
-	for found := false; !found; n++ { // a change may have been left unfinished, and then made again
+	for _, c := range r.changesEnding(n) {
+		allowed = allowed.or(Revocation{Positions: c.Positions, Roster: c.Roster})
+	}
+	return allowed
+}
+
+// changesEnding is the records of the change that replaced that kit.
+func (r *Roster) changesEnding(n int) (changes []*KitChange) {
+	for ; len(changes) == 0; n++ { // a change may have been left unfinished, and then made again
 		for _, act := range r.kitChanges {
 			if c := act.Change.KitChange; c.Lineage == r.kit.First(n+1) {
-				allowed = allowed.or(Revocation{Positions: c.Positions, Roster: c.Roster})
-				found = true
+				changes = append(changes, c)
 			}
 		}
 	}
-	return allowed
+	return changes
 }

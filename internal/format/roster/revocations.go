@@ -1,6 +1,10 @@
 package roster
 
 import (
+	"errors"
+	"maps"
+	"slices"
+
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -19,6 +23,7 @@ func (r *Roster) foldRevocations(acts []Act) {
 			r.revoked[v.Key] = r.revoked[v.Key].or(*v)
 		}
 	}
+	singly := maps.Clone(r.revoked)
 	for _, act := range r.kitChanges {
 		if c := act.Change.KitChange; r.kit.Extends(c.Lineage) {
 			allowed := r.allowedToKit(c.Lineage.Changes() - 1)
@@ -30,10 +35,28 @@ func (r *Roster) foldRevocations(acts []Act) {
 	for _, term := range r.terms {
 		if l := r.logs[term]; l.kit != r.kit {
 			if allowed, ended := r.endOfKit(l.kit); ended {
+				r.outOfKit[l.server] = !r.revokedByName(l, singly)
 				r.allowAtMost(l.server, allowed)
 			}
 		}
 	}
+}
+
+// revokedByName reports whether the server of a log was in good standing until a record named it: its own revocation, or
+// the change that ended its kit. There are only so many of those. A change also names whatever servers a thief had made with a
+// kit that had ended before, and their acts gain no force by that.
+func (r *Roster) revokedByName(l *log, singly map[trust.Key]Revocation) bool {
+	if _, named := singly[l.server]; named {
+		return true
+	}
+	shared := r.kit.Shared(l.kit)
+	for i := shared; i < l.kit.Changes(); i++ {
+		if _, ended := singly[l.kit.Voucher(i)]; ended {
+			return false
+		}
+	}
+	names := func(c *KitChange) bool { return slices.Contains(c.Servers, l.server) }
+	return shared < r.kit.Changes() && slices.ContainsFunc(r.changesEnding(shared), names)
 }
 
 // isKitsWord reports whether a revocation was signed by the kit in force, or by an earlier one before it was replaced.
@@ -62,8 +85,6 @@ func (r *Roster) endOfKit(kit trust.Lineage) (allowed Revocation, ended bool) {
 func (r *Roster) allowAtMost(server trust.Key, allowed Revocation) {
 	if before, revoked := r.revoked[server]; revoked {
 		allowed = Revocation{Positions: allowed.Positions.Intersect(before.Positions), Roster: allowed.Roster.Intersect(before.Roster)}
-	} else {
-		r.outOfKit[server] = true
 	}
 	r.revoked[server] = allowed
 }
@@ -89,4 +110,24 @@ func (r *Roster) Refuses(server trust.Cert) bool {
 // it has the record of that change.
 func (r *Roster) Shuns(other trust.Cert) bool {
 	return r.Refuses(other) || !other.Lineage.Extends(r.trusted)
+}
+
+// ErrKitEnded is the answer to a kit whose change was not finished before its voucher was revoked.
+var ErrKitEnded = errors.New("the server that issued that kit has been revoked, which ended the kit too; " +
+	"destroy it, and begin the change again with a new code")
+
+// CheckNextKit fails if a server that took up a later kit would be revoked by this roster.
+func (r *Roster) CheckNextKit(kit trust.Lineage) error {
+	finished := r.kit.Shared(kit)
+	for _, act := range r.kitChanges {
+		if made := act.Change.KitChange.Lineage; kit.Extends(made) {
+			finished = max(finished, made.Changes())
+		}
+	}
+	for i := finished; i < kit.Changes(); i++ {
+		if r.ServerRevoked(kit.Voucher(i)) {
+			return ErrKitEnded
+		}
+	}
+	return nil
 }

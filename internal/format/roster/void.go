@@ -17,8 +17,8 @@ import (
 //     nothing else may know of that one.
 //   - What it vouched for, or found forged or salvaged, counts for nothing. A sound server finds that out again.
 //
-// No void act of a server whose kit has been replaced is in force, not even one that ends a right. There is no end to the
-// servers that a thief could make with that kit.
+// That is so too of the servers that a change of kit names. But no void act of any other server of a replaced kit is in force,
+// not even one that ends a right. There is no end to the servers that a thief could make with that kit.
 //
 // An act is held until an operator makes it again, or dismisses it.
 

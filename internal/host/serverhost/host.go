@@ -161,6 +161,7 @@ func (h *Host) useDisk() {
 		h.store.Store = h.cfg.WrapStore(h.folder.Store)
 	}
 	h.dealer = h.folder.Identity.Dealer()
+	h.rehearsals.update(func(state *Rehearsals) { h.folder.LoadRehearsals(state) })
 	h.usb = h.newKeeper()
 	h.waiting.Store(h.standsBy())
 	h.peers = peer.NewWatcher(peer.Config{

@@ -71,7 +71,6 @@ func (r *rehearsals) update(change func(*Rehearsals)) Rehearsals {
 func (h *Host) openRehearsals() {
 	h.rehearsals.turn = make(chan struct{}, 1)
 	h.rehearsals.stopping, h.rehearsals.stop = context.WithCancel(context.Background())
-	h.folder.LoadRehearsals(&h.rehearsals.state)
 	_ = h.folder.ClearScratch() // the next rehearsal tries again
 }
 

@@ -3,6 +3,7 @@ package usbcopy
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,7 +75,7 @@ func copiesIn(dir string, id *kit.Identity, root trust.Secret) (copies []foundCo
 }
 
 // Copies lists the copies in dir that a server can open, the private ones first. With the kit's root secret that is all
-// of the site's. If there are none it lists the shared one, so that opening it gives the reason.
+// but other kits' private ones. If there are none it lists the shared one, so that opening it gives the reason.
 func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 	for _, found := range copiesIn(dir, id, root) {
 		if !found.locked {
@@ -85,6 +86,16 @@ func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 		return []Site{SiteOf(id)}
 	}
 	return copies
+}
+
+// CheckOpens fails if dir has a copy of the site's that a kit cannot open, and says which kit can. The identity is of that kit.
+func CheckOpens(dir string, id *kit.Identity, root trust.Secret) (err error) {
+	for _, found := range copiesIn(dir, id, root) {
+		if found.locked {
+			err = errors.Join(err, fmt.Errorf("this kit does not open %s, which was not checked: it needs kit number %d", found.path(dir), found.kitChanges+1))
+		}
+	}
+	return err
 }
 
 // hasPrivate reports whether any server has written a private copy in dir, and so has known of a revocation.

@@ -54,6 +54,14 @@ func (l Lineage) Kit(site Key) Key {
 	return key
 }
 
+// Kits is the key of each kit on the way, from the site's first to the one that the lineage leads to.
+func (l Lineage) Kits(site Key) (keys []Key) {
+	for n := range l.Changes() + 1 {
+		keys = append(keys, l.First(n).Kit(site))
+	}
+	return keys
+}
+
 // Voucher is the key of the server that made link i, counted from 0.
 func (l Lineage) Voucher(i int) Key {
 	key, _ := l.signedKey(2 * i)

@@ -153,5 +153,8 @@ func (a *api) matchKit(text string) (*kit.Kit, error) {
 	if err := a.host.Unlock(k.Dealer().Secret.KeyOf(a.host.Identity().Cert.Key), "the kit"); err != nil {
 		return nil, err
 	}
+	if err := k.Replaces(a.host.Identity()); err != nil {
+		return nil, reply.With(http.StatusForbidden, err)
+	}
 	return k, folder.NoteKitChecked(a.host.Dir(), time.UnixMilli(a.host.Now().Wall))
 }

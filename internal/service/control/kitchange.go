@@ -117,13 +117,14 @@ func changeKit(ctx context.Context, host *serverhost.Host, k *kit.Kit) error {
 		return errors.New("that is a site's first kit, and not a new one")
 	}
 	if k.Succeeds(host.Identity()) {
-		if err := requireAgreement(ctx, host, k.ChangeCode()); err != nil {
+		refusal, err := query(ctx, host, func(s *server.Server) error { return s.Roster().CheckNextKit(k.Lineage()) })
+		if err := cmp.Or(err, refusal, requireAgreement(ctx, host, k.ChangeCode())); err != nil {
 			return err
 		}
 		host.TakeUpKit(k)
 		return serverhost.ErrUnavailable
 	}
-	if err := k.Matches(host.Identity()); err != nil {
+	if err := k.Replaces(host.Identity()); err != nil {
 		return err
 	}
 	refusal, err := query(ctx, host, func(s *server.Server) error { return s.ChangeKit(k.Root()) })

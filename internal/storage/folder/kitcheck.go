@@ -2,10 +2,13 @@ package folder
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/kit"
 )
@@ -18,7 +21,24 @@ func CheckKit(dir string, k *kit.Kit) error {
 	if err != nil {
 		return err
 	}
-	return k.Matches(id.Server)
+	return k.Replaces(id.Server)
+}
+
+// checkAgainstRoster fails if the folder's records show that a kit must not give it a new identity. That step has the records
+// encrypted for the kit, and cannot be undone.
+func (s *Server) checkAgainstRoster(k *kit.Kit) error {
+	st, err := decrypt(s.beneath, k.Keys().DiskKey(), k.Keys().EarlierDiskKeys()...)
+	if err != nil {
+		return s.ofAnotherSite(err)
+	}
+	if roster.OfAnotherSite(st, k.Site()) { // any key opens a store of 0.6.0, which is not encrypted
+		return s.ofAnotherSite(errors.New("its records were signed with another kit"))
+	}
+	return roster.Load(st, k.Site()).CheckNextKit(k.Lineage())
+}
+
+func (s *Server) ofAnotherSite(sign error) error {
+	return fmt.Errorf("%s belongs to another site, as %w; if the kit is the right one, give it an empty folder", s.Dir, sign)
 }
 
 // NoteKitChecked records that someone has just shown this server a sound copy of the kit.

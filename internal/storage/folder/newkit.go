@@ -14,6 +14,9 @@ import (
 // counts is the replacement of the identity, so a power cut leaves a server of one kit or of the other. The records are
 // encrypted again afterwards, in the background.
 func (s *Server) takeUpKit(k *kit.Kit) error {
+	if err := s.checkAgainstRoster(k); err != nil {
+		return err
+	}
 	id, err := k.NewIdentity(rand.Reader)
 	if err != nil {
 		return err

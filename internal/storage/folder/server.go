@@ -141,6 +141,9 @@ func (s *Server) identify(k *kit.Kit) error {
 
 // replaceIdentity saves a new identity, but only once the kit has proved to be the one that opens any records that are there.
 func (s *Server) replaceIdentity(k *kit.Kit) error {
+	if err := s.checkAgainstRoster(k); err != nil {
+		return err
+	}
 	id, err := k.NewIdentity(rand.Reader)
 	if err != nil {
 		return err
@@ -181,7 +184,7 @@ func (s *Server) Unlock(key unlock.Key) error {
 func (s *Server) openRecords(id *kit.Identity) error {
 	st, err := decrypt(s.beneath, id.DiskKey(), id.EarlierDiskKeys()...)
 	if err != nil {
-		return fmt.Errorf("%s belongs to another site, as %w; if the kit is the right one, give it an empty folder", s.Dir, err)
+		return s.ofAnotherSite(err)
 	}
 	fileCache, err := diskstore.OpenFileCache(filepath.Join(s.Dir, fileCacheDir), id.DiskKey())
 	if err != nil {

@@ -46,21 +46,24 @@ func (d *Draft) UnmarshalText(text []byte) error {
 }
 
 // Successor makes a whole kit of a draft. That kit can do all that this server's can, so the caller must first see that
-// enough phones have agreed to it.
+// enough phones have agreed to it. A server that has already taken up the draft gives the same kit again, so the page that
+// was printed stays good.
 func (id *Identity) Successor(draft Draft) (*Kit, error) {
-	if id.Server.Cert.Lineage.Changes() == trust.MostKitChanges {
-		return nil, fmt.Errorf("a site can change its kit only %d times", trust.MostKitChanges)
-	}
 	inherited, hosts, err := id.bequeathTLS()
 	if err != nil {
 		return nil, err
 	}
 	k := &Kit{Seed: draft, Founded: id.Server.Founded, Name: id.Server.SiteName, Hosts: hosts}
-	k.Heritage = &Heritage{
-		Site:     id.Server.Site,
-		Lineage:  id.Server.Vouch(k.Root().Key()),
-		CopyKeys: slices.Concat([][32]byte{id.CopyKey}, id.EarlierKeys),
-		TLS:      inherited,
+	k.Heritage = &Heritage{Site: id.Server.Site, Lineage: id.Server.Cert.Lineage, CopyKeys: id.EarlierKeys, TLS: inherited}
+	switch own, root := id.Server.Cert.Lineage, k.Root().Key(); {
+	case own != "" && root == own.Kit(id.Server.Site):
+	case slices.Contains(own.Kits(id.Server.Site), root):
+		return nil, errors.New("that is the draft of a kit that has been replaced; begin the change again")
+	case own.Changes() == trust.MostKitChanges:
+		return nil, fmt.Errorf("a site can change its kit only %d times", trust.MostKitChanges)
+	default:
+		k.Heritage.Lineage = id.Server.Vouch(root)
+		k.Heritage.CopyKeys = slices.Concat([][32]byte{id.CopyKey}, id.EarlierKeys)
 	}
 	var trial Identity
 	if k.Certify(&trial) != nil || !bytes.Equal(trial.Authority, id.Authority) || !bytes.Equal(trial.Issuer, id.Issuer) {
@@ -83,6 +86,16 @@ func (k *Kit) ChangeCode() trust.KitCode { return trust.CodeOfKit(k.Root().Key()
 // Succeeds reports whether this kit comes after the one that made a server.
 func (k *Kit) Succeeds(server trust.Server) bool {
 	return k.Site() == server.Site && k.Lineage() != server.Cert.Lineage && k.Lineage().Extends(server.Cert.Lineage)
+}
+
+// Replaces fails with ErrWrongSite unless phones would take a server of this kit in place of the one given. Matches is not
+// enough for that: two kits that were issued from one draft open the same disks, but phones follow only one.
+func (k *Kit) Replaces(server trust.Server) error {
+	if err := k.Matches(server); err != nil || k.Lineage() == server.Cert.Lineage {
+		return err
+	}
+	return fmt.Errorf("%w: another kit was made with the same code, and only that one can replace this server; "+
+		"print that one, or if it is lost, change the kit again with `lifeboat kit change`", ErrWrongSite)
 }
 
 // hasSoundHeritage guards Site, which would otherwise be whatever a kit's text claimed.
