@@ -17,6 +17,7 @@ Point = tuple[int, int]
 Position = tuple[int, int]  # term, sequence number
 Entity = tuple[str, str]  # type, key
 ZERO = bytes(32)
+MOST_KIT_CHANGES = 12
 
 # Ed25519, as in RFC 8032. Only checking is needed, so nothing here is secret or has to be quick.
 P = 2**255 - 19
@@ -62,10 +63,24 @@ def signed(key: bytes, message: bytes, signature: bytes) -> bool:
     return times(s, base) == add(r, times(h, a))
 
 
+def certified(site: bytes, server: bytes, certificate: bytes) -> bool:
+    """A certificate is a kit's signature, and then that kit's lineage: from the site's first kit on, each kit has signed the
+    key of a server, and that server the key of the next kit."""
+    links = certificate[64:] + server + certificate[:64]
+    if len(links) % 192 != 96 or len(links) // 192 > MOST_KIT_CHANGES:
+        return False
+    signer = site
+    for at in range(0, len(links), 96):
+        key, signature = links[at : at + 32], links[at + 32 : at + 96]
+        if not signed(signer, (b"lifeboat 1 next kit\n" if at % 192 else b"lifeboat 1 server key\n") + key, signature):
+            return False
+        signer = key
+    return signer == server
+
+
 def server_signed(site: str, by: dict[str, str], message: bytes) -> bool:
     key = bytes.fromhex(by["server"])
-    certified = signed(bytes.fromhex(site), b"lifeboat 1 server key\n" + key, bytes.fromhex(by["certificate"]))
-    return certified and signed(key, message, bytes.fromhex(by["signature"]))
+    return certified(bytes.fromhex(site), key, bytes.fromhex(by["certificate"])) and signed(key, message, bytes.fromhex(by["signature"]))
 
 
 # Canonical bytes.

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 	StandbyPending  StandbyState = "pending"  // too few phones know its address yet
 	StandbyUntried  StandbyState = "untried"  // no server has reached it at its address, or none lately
 	StandbyOutdated StandbyState = "outdated" // it speaks another protocol than the site's phones
+	StandbyUnlocked StandbyState = "unlocked" // it would work, but its key is on its disk
 	StandbyUsed     StandbyState = "used"     // it has taken over, and is now a server like any other
 	StandbyRevoked  StandbyState = "revoked"
 )
@@ -38,11 +40,13 @@ type Standby struct {
 	URL   string       `json:"url"`
 	State StandbyState `json:"state"`
 	Tried time.Time    `json:"tried,omitzero"`
+	// Lock is who could open its disk when it was last tried.
+	Lock unlock.Lock `json:"-"`
 }
 
 // MeetStandby is the change that puts a standby on the roster, so that phones learn its address. If it was reached there, that is
 // noted too. Otherwise this is only its introduction, which could be an old one played again, and changes nothing that is known.
-func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, reached bool) *roster.Change {
+func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, lock unlock.Lock, reached bool) *roster.Change {
 	if d.history.Roster.ServerRevoked(key) {
 		return nil
 	}
@@ -53,19 +57,19 @@ func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, reached bool
 	for _, known := range d.history.Roster.Standbys() {
 		// A try from before this term says nothing to a server that has just taken over, and is waiting for one.
 		lately := (time.Duration(met.Tried-known.Tried)*time.Second).Abs() < noteTryEvery && known.Tried >= min(met.Tried, d.history.Roster.Opened())
-		same := known.Key == key && known.URL == url && known.Protocol == protocol && lately
+		same := known.Key == key && known.URL == url && known.Protocol == protocol && known.Lock == lock && lately
 		if same || !reached && (known.Key == key || known.URL == url) {
 			return nil
 		}
 	}
-	return &roster.Change{Standby: &met}
+	return &roster.Change{Standby: &met, StandbyLock: lock}
 }
 
 // Standbys lists the site's standbys.
 func (d *Desk) Standbys(witnesses func() admission.Witnesses) []Standby {
 	list := []Standby{}
 	for _, known := range d.history.Roster.Standbys() {
-		standby := Standby{Key: hex.EncodeToString(known.Key[:]), URL: known.URL, State: d.standbyState(known, witnesses)}
+		standby := Standby{Key: hex.EncodeToString(known.Key[:]), URL: known.URL, Lock: known.Lock, State: d.standbyState(known, witnesses)}
 		if known.Tried != 0 {
 			standby.Tried = time.Unix(known.Tried, 0).UTC()
 		}
@@ -100,6 +104,8 @@ func (d *Desk) standbyState(known roster.Standby, witnesses func() admission.Wit
 		return StandbyUntried
 	case !d.phonesKnow(known, witnesses):
 		return StandbyPending
+	case known.Lock == unlock.Open:
+		return StandbyUnlocked
 	}
 	return StandbyReady
 }

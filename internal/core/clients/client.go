@@ -22,6 +22,7 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 // LeastRun is about the fewest bytes that a phone counts for a run.
@@ -37,6 +38,9 @@ type Client struct {
 	Contact        int64         // when it last sent a message, in Unix milliseconds
 	CopiedLocked   int64         // when it last woke by itself and synced, likewise; zero if it has not
 	RosterHeld     roster.Vector // the records of the roster that it last said it has
+
+	// Dealer made the keys that it is known to have stored. It is nil until it has reported.
+	Dealer *unlock.Dealer
 
 	Counted    bool      // it has reported under this server's fence, after which no other server can release it
 	Heard      bool      // it has also handed over the outbox that it had then

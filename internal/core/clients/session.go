@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 )
 
 // A Conn names a connection. The host numbers them in order of arrival.
@@ -25,6 +26,7 @@ type Session struct {
 	RosterSent roster.Vector      // the records that it has been sent, or came with
 	RosterHeld roster.Vector      // those that it has said it holds
 	Remnants   []runstore.Remnant // its last list, which counts from its next report
+	Dealer     *unlock.Dealer     // made the keys that it has been sent, or came with
 	Reported   bool               // it has said what it holds
 	NoRoom     bool               // its phone cannot write to its disk, and so will not be fenced
 	Stalled    bool               // it has gone quiet in mid-transfer

@@ -138,6 +138,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.terms.Durable = true
 	c.Fenced = true
 	h.Counted = true
+	h.Dealer = c.Dealer
 	s.accessLog.Fenced(c)
 	s.noteRosterHeld(c, c.RosterSent)
 	var stamped event.Spans

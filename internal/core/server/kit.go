@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/report"
@@ -115,7 +116,12 @@ func (s *Server) ChangeKit(root trust.Secret) error {
 	s.makeRoom(len(held.Append(nil)) + len(pack.Encode(change)))
 	change.Roster = s.roster.Vector()
 	change.Sign(root)
-	return s.announce(roster.Change{KitChange: change, Stamped: held, Bounded: true})
+	if err := s.announce(roster.Change{KitChange: change, Stamped: held, Bounded: true}); err != nil {
+		return err
+	}
+	s.noteLateDeal()
+	s.publishNoteKey()
+	return nil
 }
 
 func (s *Server) cancelEverySlip() error {
@@ -135,9 +141,15 @@ func (s *Server) KitStatus() *report.KitStatus {
 	}
 	code := trust.CodeOfKit(kit.Kit(s.cfg.Identity.Site))
 	status := &report.KitStatus{Code: code.String(), Changes: kit.Changes(), InForce: s.roster.Kit() == kit, Lagging: []string{}}
+	status.Ended = s.roster.CheckNextKit(kit) != nil
+	kits := kit.Kits(s.cfg.Identity.Site)
+	status.Twice = slices.Contains(kits[:len(kits)-1], kits[len(kits)-1])
 	for _, m := range s.roster.Members() {
 		if clients.Expected(m) && s.kitWordOf(m.Line).Follows != code {
 			status.Lagging = append(status.Lagging, m.Label)
+		}
+		if s.dealtUnawares(m) {
+			status.Leaked = append(status.Leaked, m.Label)
 		}
 	}
 	return status

@@ -18,7 +18,7 @@ import (
 // publishNoteKey puts the key of restricted notes on the roster, once the site has carers to restrict them to.
 func (s *Server) publishNoteKey() {
 	if s.cfg.Dealer != nil && s.roster.HasCarers() {
-		_ = s.recordNoteKey(roster.NoteKey{Key: s.cfg.Dealer.NoteKey()}) // the term is open, so it cannot fail
+		_ = s.recordNoteKey(roster.NoteKey{Key: s.dealer().NoteKey()}) // the term is open, so it cannot fail
 	}
 }
 

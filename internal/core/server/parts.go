@@ -159,6 +159,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	s.directory = s.newDirectoryParts()
 	s.loadRebuild()
 	s.loadAccessLog()
+	s.loadKeys()
 	s.reads.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret, s.fileCache, s.cfg.Release)
 }
 

@@ -84,7 +84,7 @@ func (s *Server) holderKey() *run.Key {
 	if s.cfg.Dealer == nil {
 		return nil
 	}
-	return new(run.Key(s.cfg.Dealer.HolderKey()))
+	return new(run.Key(s.dealer().HolderKey()))
 }
 
 // decrypted undoes the encryption of a run that has been on a holder. A run that cannot be decrypted fails its seal later.

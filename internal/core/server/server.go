@@ -97,6 +97,7 @@ type Server struct {
 	began     time.Duration // when the server was opened
 	jobsOut   int           // how many jobs the host has not finished
 	epoch     int           // counts reloads; a job from an earlier one is dropped
+	lateDeal  int64         // as stored under lateDealKey, in Unix milliseconds
 	caller    string        // whose request is being run; see OnBehalfOf
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
@@ -152,6 +153,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	if s.terms.Open() != 0 {
 		s.reviewKeepers()
 		s.tendRoster()
+		s.tendKeys()
 		s.tendHolders()
 		s.fill()
 		s.salvage()

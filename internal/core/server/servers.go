@@ -11,21 +11,24 @@ import (
 func (s *Server) noteMirrors() {
 	for _, h := range s.clients.Mirrors {
 		if h.Session != nil {
-			s.noteServer(*h.Mirror)
+			s.noteServer(*s.members.gate.Proof(h.Session).Mirror)
 		}
 	}
 }
 
 // noteServer tells the phones of a server that the roster lacks, so that it stays listed whatever becomes of this one.
 // A term must be open.
-func (s *Server) noteServer(key trust.Key) {
-	if s.roster.KnowsServer(key) {
+func (s *Server) noteServer(cert trust.Cert) {
+	change := roster.Change{Sighting: &roster.Sighting{Key: cert.Key, Time: s.clock.Present() / 1000}}
+	if cert.Lineage != "" && !s.roster.HasCert(cert) { // or the change to its own kit would revoke it
+		change.Certified = &cert
+	} else if s.roster.KnowsServer(cert.Key) {
 		return
 	}
 	if !s.terms.HasRoom(0) {
 		s.openTerm()
 	}
-	_ = s.announce(roster.Change{Sighting: &roster.Sighting{Key: key, Time: s.clock.Present() / 1000}}) // the term is open, so it cannot fail
+	_ = s.announce(change) // the term is open, so it cannot fail
 }
 
 // Key is this server's.

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/acts"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 // A Standby is what the site knows of one.
@@ -20,16 +21,17 @@ const (
 	StandbyPending  = acts.StandbyPending
 	StandbyUntried  = acts.StandbyUntried
 	StandbyOutdated = acts.StandbyOutdated
+	StandbyUnlocked = acts.StandbyUnlocked
 	StandbyUsed     = acts.StandbyUsed
 	StandbyRevoked  = acts.StandbyRevoked
 	TryStandbyEvery = acts.TryStandbyEvery
 )
 
 // MeetStandby puts a standby on the roster, so that phones learn its address, and notes whether it was reached there.
-func (s *Server) MeetStandby(key trust.Key, url string, protocol int, reached bool) {
+func (s *Server) MeetStandby(cert trust.Cert, url string, protocol int, lock unlock.Lock, reached bool) {
 	if s.terms.Open() != 0 && !slices.Contains(s.cfg.Addresses, url) {
-		s.noteServer(key)
-		_ = s.act(s.members.desk.MeetStandby(key, url, protocol, reached), nil) // the term is open, so it cannot fail
+		s.noteServer(cert)
+		_ = s.act(s.members.desk.MeetStandby(cert.Key, url, protocol, lock, reached), nil) // the term is open, so it cannot fail
 	}
 }
 

@@ -8,14 +8,15 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 func TestAStandbyIsPendingOnce(t *testing.T) {
 	const url = "https://192.168.1.11:7443"
 	s := sharingSite(t, 3, 0)
 	s.write(1)
-	s.server.MeetStandby(trust.Key{1}, url, wire.Version, false)
-	s.server.MeetStandby(trust.Key{1}, url, wire.Version, true)
+	s.server.MeetStandby(trust.Cert{Key: trust.Key{1}}, url, wire.Version, unlock.OwnKit, false)
+	s.server.MeetStandby(trust.Cert{Key: trust.Key{1}}, url, wire.Version, unlock.OwnKit, true)
 	if got := s.server.Pending(); !slices.Equal(got, []string{"the standby at " + url}) {
 		t.Errorf("pending: %q", got)
 	}
@@ -33,13 +34,13 @@ func TestTheSiteKnowsWhetherItsStandbyWouldWork(t *testing.T) {
 			t.Fatalf("%s: %+v", when, got)
 		}
 	}
-	s.server.MeetStandby(key, url, wire.Version, false)
+	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version, unlock.OwnKit, false)
 	expect("introduced", server.StandbyUntried)
-	s.server.MeetStandby(key, url, wire.Version, true)
+	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version, unlock.OwnKit, true)
 	expect("reached", server.StandbyReady)
 	records := s.server.Roster().Vector().Len()
-	s.server.MeetStandby(key, url, wire.Version, true)
-	s.server.MeetStandby(key, "https://192.168.1.66:7443", wire.Version, false)
+	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version, unlock.OwnKit, true)
+	s.server.MeetStandby(trust.Cert{Key: key}, "https://192.168.1.66:7443", wire.Version, unlock.OwnKit, false)
 	if s.server.Roster().Vector().Len() != records {
 		t.Error("the same try again, or an old introduction, was recorded")
 	}
@@ -50,6 +51,6 @@ func TestTheSiteKnowsWhetherItsStandbyWouldWork(t *testing.T) {
 	expect("on a replacement", server.StandbyReady)
 	s.pass(server.TryStandbyEvery + time.Hour)
 	expect("after a month in its box", server.StandbyUntried)
-	s.server.MeetStandby(key, url, wire.Version-1, true)
+	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version-1, unlock.OwnKit, true)
 	expect("with an older protocol", server.StandbyOutdated)
 }

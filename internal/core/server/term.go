@@ -146,6 +146,7 @@ func (s *Server) rosterChanged() {
 	s.history.NoteRoster()
 	s.writes.holders.RosterChanged()
 	s.accessLog.RosterChanged()
+	s.chooseLogKey()
 	s.checkpoints.DropRevoked()
 	if s.roster.AnyServerRevoked() && s.history.Runs.Withhold(s.history.Excludes) {
 		s.mustReload = true

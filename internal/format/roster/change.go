@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 // A Change is one record of a term's log. The first of a log is an Opening.
@@ -35,6 +36,8 @@ type Change struct {
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
 	// KitChange replaces the site's kit. Stamped goes with it, as with a RevokeServer.
 	KitChange *KitChange `cbor:"213,keyasint,omitempty"`
+	// Dealing says how far the phones have come in getting a kit's keys.
+	Dealing *Dealing `cbor:"215,keyasint,omitempty"`
 	// Former gives the first wards of another site's phones, whose events have been imported.
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// FormerCopied names those of another site's phones that were on more than one device.
@@ -76,6 +79,10 @@ type Change struct {
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
+	// StandbyLock goes with a Standby: who can open its disk. Releases up to 0.7.0 did not say, so theirs count as open.
+	StandbyLock unlock.Lock `cbor:"216,keyasint,omitempty"`
+	// Certified goes with the Sighting of a server of a later kit than the site's first, and proves that kit.
+	Certified *trust.Cert `cbor:"217,keyasint,omitempty"`
 	// MarksUnlinked goes with an Opening: what is imported in the term without its link has event.Unlinked. Releases up to
 	// 0.5.0 gave it none.
 	MarksUnlinked bool `cbor:"110,keyasint,omitempty"`

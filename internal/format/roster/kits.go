@@ -74,9 +74,11 @@ func (r *Roster) applyKitChange(at event.Position, c Change) {
 // Kit is the lineage of the kit in force.
 func (r *Roster) Kit() trust.Lineage { return r.kit }
 
-// MadeWithKit reports whether a server has opened a term with a certificate from a kit.
+// MadeWithKit reports whether a server has opened a term, or has been sighted, with a certificate from a kit.
 func (r *Roster) MadeWithKit(server trust.Key, kit trust.Lineage) bool {
-	return slices.ContainsFunc(r.terms, func(term event.Term) bool { return r.logs[term].server == server && r.logs[term].kit == kit })
+	proves := func(cert trust.Cert) bool { return cert.Key == server && cert.Lineage == kit && cert.From(r.site) }
+	return slices.ContainsFunc(r.certified, proves) ||
+		slices.ContainsFunc(r.terms, func(term event.Term) bool { return r.logs[term].server == server && r.logs[term].kit == kit })
 }
 
 // KitChanges is every change that its kit has signed, in force or not. It is the roster's own list, to be read and not kept.

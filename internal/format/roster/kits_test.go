@@ -97,3 +97,34 @@ func TestACertificateWithAnyByteOfItsLineageAlteredIsFromNoSite(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfKitLeavesInForceTheRevocationsOfServersThatItNames(t *testing.T) {
+	first := drawKit(t)
+	night, thiefs := first.server(), first.server()
+	r := roster.Load(memstore.New(), first.site)
+	lab, ward := roster.Token{Name: "lab"}, roster.Token{Name: "ward"}
+	ward.Hash[0] = 1
+	writeTerm(t, r, 1, night, roster.Change{Token: &lab}, roster.Change{Token: &ward})
+	changeTo := func(next testKit, term uint32, named ...trust.Key) trust.Server {
+		change := &roster.KitChange{Lineage: next.lineage, Roster: r.Vector(), Servers: named}
+		change.Sign(next.root)
+		server := next.server()
+		writeTerm(t, r, term, server, roster.Change{KitChange: change})
+		r.TrustKit(next.lineage)
+		return server
+	}
+	wantOnlyLabRevoked := func(when string) {
+		for _, token := range r.Tokens() {
+			if token.Revoked != (token.Name == "lab") {
+				t.Errorf("%s, the token %s is revoked: %v", when, token.Name, token.Revoked)
+			}
+		}
+	}
+	day := changeTo(kitVouchedBy(t, night), 2, night.Cert.Key)
+	lab.Revoked, ward.Revoked = true, true
+	writeTerm(t, r, 3, night, roster.Change{Token: &lab})
+	writeTerm(t, r, 4, thiefs, roster.Change{Token: &ward})
+	wantOnlyLabRevoked("after the change")
+	changeTo(kitVouchedBy(t, day), 5, night.Cert.Key, thiefs.Cert.Key, day.Cert.Key)
+	wantOnlyLabRevoked("after a second change, which names the thief's server")
+}

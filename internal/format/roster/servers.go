@@ -22,6 +22,9 @@ func (r *Roster) noteServer(c Change) {
 		seen = Sighting{Key: c.Open.Cert.Key, Time: c.Open.Time}
 	case c.Sighting != nil:
 		seen = *c.Sighting
+		if c.Certified != nil {
+			r.certified = append(r.certified, *c.Certified)
+		}
 	case c.Standby != nil:
 		seen = Sighting{Key: c.Standby.Key, Time: c.Standby.Tried}
 	case c.RevokeServer != nil && r.ServerRevoked(c.RevokeServer.Key):
@@ -38,6 +41,9 @@ func (r *Roster) noteServer(c Change) {
 func (r *Roster) KnowsServer(key trust.Key) bool {
 	return slices.ContainsFunc(r.servers, func(known Sighting) bool { return known.Key == key })
 }
+
+// HasCert reports whether a sighting has given a server's certificate.
+func (r *Roster) HasCert(cert trust.Cert) bool { return slices.Contains(r.certified, cert) }
 
 // OnlyServer reports whether the records name one server, and no other.
 func (r *Roster) OnlyServer(key trust.Key) bool {

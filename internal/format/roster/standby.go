@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 // A Standby is a machine with a server's key and no records, which phones turn to when they can reach no server.
@@ -14,9 +15,12 @@ type Standby struct {
 	URL      string
 	Protocol int   // the version that it speaks
 	Tried    int64 // when a server last reached it at that address, in Unix seconds; zero if none has
+	// Lock is its record's StandbyLock.
+	Lock unlock.Lock `cbor:"-"`
 }
 
-func (r *Roster) noteStandby(s Standby) {
+func (r *Roster) noteStandby(s Standby, lock unlock.Lock) {
+	s.Lock = lock
 	r.standbys = slices.DeleteFunc(r.standbys, func(old Standby) bool { return old.Key == s.Key || old.URL == s.URL })
 	r.standbys = append(r.standbys, s)
 }

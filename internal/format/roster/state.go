@@ -23,6 +23,8 @@ type state struct {
 	addresses    []string
 	standbys     []Standby
 	servers      []Sighting
+	certified    []trust.Cert // as sightings gave them, and not yet checked
+	dealing      Dealing
 	settings     map[string]string
 	carers       map[string]Carer // by CarerKey
 	noteKeys     []NoteKey
@@ -161,7 +163,9 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.writtenOff = r.writtenOff.Minus(c.Found)
 		r.givenUp = r.givenUp.Minus(c.Found)
 	case c.Standby != nil:
-		r.noteStandby(*c.Standby)
+		r.noteStandby(*c.Standby, c.StandbyLock)
+	case c.Dealing != nil:
+		r.noteDealing(*c.Dealing)
 	case c.Set != nil:
 		r.set(*c.Set)
 	case c.Address != "":

@@ -98,7 +98,9 @@ func (d *disk) Put(key string, value []byte) {
 		if pack.Load(d.Store, key, &r) != nil || lib.forged[r.Seal.ID()] && d.truth.Enrolment != 0 {
 			return
 		}
-		r = run.Key(dealer.HolderKey()).Decrypt(r)
+		for _, key := range holderKeys {
+			r = key.Decrypt(r)
+		}
 		entries, _ = r.Open() // a server keeps a forged slice until it tries to open it
 		d.world.record.Stamped(entries)
 		lib.byValue[string(value)] = entries
@@ -263,3 +265,11 @@ func (d *disk) setFull(by int) {
 func (d *disk) slow(l line) {
 	d.world.lasting(l, func(by int) { d.slowBy += time.Duration(by) * l.duration("fsync", time.Second) })
 }
+
+// holderKeys is that of each kit, the first kit's first.
+var holderKeys = func() (keys []run.Key) {
+	for _, ofKit := range slices.Backward(dealer.WithEarlier()) {
+		keys = append(keys, ofKit.HolderKey())
+	}
+	return keys
+}()

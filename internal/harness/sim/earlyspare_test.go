@@ -3,12 +3,11 @@ package sim_test
 import (
 	"testing"
 
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/harness/sim"
 )
 
 func TestASpareThatTookUpTheNewKitEarlyIsNotRevokedByTheChange(t *testing.T) {
-	const setUp = `site phones=5
+	const story = `site phones=5
 write all
 expect all local=0 stamped=0 within=30s
 phone_agrees 0-2 kit=new
@@ -22,10 +21,9 @@ kit_finished A kit=new
 expect all kit=new within=10s
 server_dies A disk=destroyed
 write all
+expect all local=0 within=120s
 `
-	if _, err := sim.Play(setUp, nil); err != nil {
+	if _, err := sim.Play(story, nil); err != nil {
 		t.Fatal(err)
 	}
-	_, err := sim.Play(setUp+"expect all local=0 within=120s\n", nil)
-	knownbug.Expect(t, "N601", err == nil, "the spare does not take over: %v", err)
 }

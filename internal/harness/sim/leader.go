@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
 )
 
@@ -45,7 +46,7 @@ func (m *machine) lead(founding bool) {
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKeys: w.handoverKeys(m.id.Cert.Lineage),
-		Dealer: dealer, DirectoryKey: directory.Key{byte(m.id.Cert.Lineage.Changes())},
+		Dealer: dealer.Back(trust.MostKitChanges - m.id.Cert.Lineage.Changes()), DirectoryKey: directory.Key{byte(m.id.Cert.Lineage.Changes())},
 	}, l.now()))
 	m.leader = l
 	l.drain = l.act
@@ -146,5 +147,12 @@ func (l *leader) send(sends []server.Send, ok bool) {
 	}
 }
 
-// dealer gives the phones their keys, as a real server does.
-var dealer = unlock.NewDealer([32]byte{1})
+// dealer gives the phones their keys, as a real server does. It is that of the last kit that a site can have.
+var dealer = func() (latest *unlock.Dealer) {
+	for changes := range trust.MostKitChanges + 1 {
+		next := unlock.NewDealer([32]byte{1, byte(changes)})
+		next.Earlier = latest.WithEarlier()
+		latest = next
+	}
+	return latest
+}()

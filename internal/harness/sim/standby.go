@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/peer"
+	"lifeboat/internal/model/unlock"
 )
 
 // standbyWaits is less than a host's wait, so that standbys are also called when they need not have been.
@@ -19,7 +20,7 @@ func (m *machine) prepareStandby(line) {
 	m.format(m.world.kits.inUse)
 	m.standbyDisk = m.disk
 	m.world.asOperator(func(chief *leader) error {
-		chief.core.MeetStandby(m.id.Cert.Key, "https://"+m.name, wire.Version, true)
+		chief.core.MeetStandby(m.id.Cert, "https://"+m.name, wire.Version, unlock.OwnKit, true)
 		return nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 // Path is where a server answers its peers.
@@ -29,6 +30,8 @@ type Claim struct {
 	Key trust.Key `json:"-"`
 	// Kit is the one that made its server.
 	Kit trust.Lineage `json:"-"`
+	// Cert proves those two.
+	Cert trust.Cert `json:"-"`
 }
 
 // A Standing is the part of a claim that changes.
@@ -47,8 +50,8 @@ type Standing struct {
 	DiskFailed bool `json:"disk_failed,omitempty"`
 	// Standby is true of one that has no records, and waits until phones need it.
 	Standby bool `json:"standby,omitempty"`
-	// KeyWithdrawn is true of a leader whose key has left its disk, because phones can give it back. They can do so for any server.
-	KeyWithdrawn bool `json:"key_withdrawn,omitempty"`
+	// Lock is who can open its disk. Phones that can open a leader's can open that of any server of its kit.
+	Lock unlock.Lock `json:"lock,omitempty"`
 	// Verdict is a leader's word to a standby that has asked, on whether the site can rely on it, or to any server that is revoked.
 	Verdict string `json:"verdict,omitempty"`
 }
@@ -104,7 +107,7 @@ func open(r io.Reader, site trust.Key, binding []byte) (Claim, error) {
 	if !cert.Key.Signed(trust.ForPeerClaim, slices.Concat(binding, e.Claim), signature) {
 		return Claim{}, errors.New("the claim was not signed for this connection")
 	}
-	c := Claim{Key: cert.Key, Kit: cert.Lineage}
+	c := Claim{Key: cert.Key, Kit: cert.Lineage, Cert: cert}
 	err := json.Unmarshal(e.Claim, &c)
 	return c, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,34 +38,60 @@ func (h *Host) mindKey(ctx context.Context) {
 	}
 }
 
-// reviewKey withdraws the key when three phones are known to hold the means to give it back. It restores the key only
-// when the site has no phone left, as after a mission's close, since a restart would then need a person with the kit.
+// reviewKey locks the disk as tightly as the phones allow. A leader judges that, and any other server goes by its leader.
+// A lock is loosened only where a restart would otherwise need a person with the kit.
 func (h *Host) reviewKey() error {
-	var held, deserted bool
+	wanted := h.folder.Lock()
 	switch current, _ := h.currentRole(); {
 	case current.core != nil:
 		_ = current.core.peek(func(s *server.Server) { // if the lead has just ended, nothing is known and nothing changes
-			held = s.PhonesHoldKey()
-			deserted = !held && hasNoPhones(s.Roster())
+			wanted = h.nextLock(s.DiskLock(), s.Roster())
 		})
 	case current.mirror != nil:
-		current.withRoster(func(known *roster.Roster) { deserted = hasNoPhones(known) })
-		held = !deserted && h.leaderHasWithdrawnKey()
+		allowed := h.leadersLock()
+		current.withRoster(func(known *roster.Roster) { wanted = h.nextLock(allowed, known) })
 	case h.waiting.Load():
-		held = h.leaderHasWithdrawnKey()
+		wanted = max(wanted, h.leadersLock())
 	}
-	switch onDisk := h.folder.KeyOnDisk(); {
-	case held && (onDisk || h.folder.EarlierSecretsUnlock()):
-		return h.folder.WithdrawKey()
-	case deserted && !onDisk:
-		return h.folder.RestoreKey()
+	if wanted == h.folder.Lock() {
+		return nil
 	}
-	return nil
+	return h.folder.SetLock(wanted)
 }
 
-func (h *Host) leaderHasWithdrawnKey() bool {
-	leader, led := h.leaderSince(fresh)
-	return led && leader.KeyWithdrawn
+// nextLock is the lock that the disk should have, given the tightest that the phones are known to allow.
+func (h *Host) nextLock(allowed unlock.Lock, known *roster.Roster) unlock.Lock {
+	switch unfinished := known.Kit().Changes() < h.Identity().Cert.Lineage.Changes(); {
+	case hasNoPhones(known): // as after a mission's close
+		return unlock.Open
+	case unfinished && allowed == unlock.EveryKit: // phones are given an earlier kit's secret
+		return allowed
+	}
+	return max(allowed, h.folder.Lock())
+}
+
+// leadersLock is the lock that the leader's shows to be safe here. It is Open if no leader is heard.
+func (h *Host) leadersLock() unlock.Lock {
+	leader, _ := h.leaderSince(fresh)
+	if leader.Kit != h.Identity().Cert.Lineage {
+		return min(leader.Lock, unlock.EveryKit)
+	}
+	return min(leader.Lock, unlock.OwnKit)
+}
+
+// standbyLockWarning is empty unless a standby was put away before its disk could be fully locked.
+func standbyLockWarning(standby server.Standby, leaders unlock.Lock) string {
+	if standby.Lock == unlock.OwnKit || standby.State == server.StandbyUsed || standby.State == server.StandbyRevoked {
+		return ""
+	}
+	danger, when := "may have its key on its disk", "now"
+	if standby.Lock == unlock.EveryKit {
+		danger = "still gives its key to the old kit"
+	}
+	if leaders <= standby.Lock {
+		when = "once this server's own disk is fully locked"
+	}
+	return fmt.Sprintf("The standby at %s %s, and that key opens this server's records. Switch it on for a minute %s.", standby.URL, danger, when)
 }
 
 // hasNoPhones reports whether a roster shows that every phone has gone, or is going. An empty one shows nothing.
@@ -89,5 +116,7 @@ func (h *Host) giveKey(ctx context.Context, request unlock.Request) (answer []by
 	case !informed || h.toldRevoked():
 		return nil, errors.New("this server cannot tell which others are revoked")
 	}
-	return h.dealer.Secret.Answer(request, h.Identity().Site, func(trust.Cert) bool { return revoked }, rand.Reader)
+	own := h.Identity().Cert.Lineage
+	dealer := h.dealer.Back(own.Changes() - own.Shared(request.Cert.Lineage))
+	return dealer.Secret.Answer(request, h.Identity().Site, func(trust.Cert) bool { return revoked }, rand.Reader)
 }

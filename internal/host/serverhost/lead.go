@@ -89,7 +89,7 @@ func (h *Host) shareAddresses(s *server.Server) {
 	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
 		if seen.Standby {
 			if seen.URL == seen.Address {
-				s.MeetStandby(seen.Key, seen.URL, seen.Protocol, true)
+				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, true)
 			}
 			continue
 		}
@@ -107,16 +107,16 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 	var standing peer.Standing
 	answer := func(s *server.Server) {
 		standing = current.core.standing()
-		standing.KeyWithdrawn = !h.folder.KeyOnDisk() && !h.folder.EarlierSecretsUnlock()
+		standing.Lock = h.folder.Lock()
 		if caller.Key != (trust.Key{}) && s.Roster().Refuses(trust.Cert{Key: caller.Key, Lineage: caller.Kit}) {
 			standing.Verdict = string(server.StandbyRevoked)
 		} else if caller.Standby {
-			s.MeetStandby(caller.Key, caller.URL, caller.Protocol, false)
+			s.MeetStandby(caller.Cert, caller.URL, caller.Protocol, caller.Lock, false)
 			standing.Verdict = string(s.StandbyState(caller.Key))
 		}
 	}
 	if current.core == nil || current.core.do(ctx, answer) != nil {
-		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.store.failure() != nil}
+		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.store.failure() != nil, Lock: h.folder.Lock()}
 	}
 	return standing
 }

@@ -20,7 +20,7 @@ func TestAWrongKeyChangesNothingAndTheRightOneCostsOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	dir, k := t.TempDir(), must(kit.New("Test", nil, time.Now(), rand.Reader))
 	f := must(folder.OpenServer(dir, k, diskstore.Options{}))
-	check(errors.Join(f.WithdrawKey(), f.Close()))
+	check(errors.Join(f.SetLock(unlock.OwnKit), f.Close()))
 	s := run(t, Config{Dir: dir})
 	offer := func(secret unlock.Secret) error {
 		conn := must(link.Dialer{}.Dial(t.Context(), s.URL()))

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
@@ -18,7 +19,7 @@ import (
 // notice within seconds that the leader has gone. journal/headquarters.md has what each of its habits used to cost.
 
 const (
-	// keyNewsFor is how long after an enrolment a mirror keeps asking whether the key may leave its disk.
+	// keyNewsFor is how long after an enrolment, or news of the phones' keys, a mirror keeps asking whether the key may leave its disk.
 	keyNewsFor = 10 * time.Second
 	// freshCopyWithin is how long a read of a mirror's copy waits for a sync.
 	freshCopyWithin = 3 * time.Second
@@ -28,13 +29,20 @@ const (
 // unless there is a leader to look for, or the leader may be about to withdraw its key.
 func (h *Host) restWhileLinked() func(*phonehost.Host) {
 	var phones int
-	var enrolled time.Time
+	var dealing roster.Dealing
+	var news time.Time
 	return func(mirror *phonehost.Host) {
 		status := mirror.Status()
-		if status.Phones != phones {
-			phones, enrolled = status.Phones, time.Now()
+		if h.folder.Lock() == unlock.OwnKit {
+			h.resting.Store(status.Online)
+			return
 		}
-		awaitsKeyNews := h.folder.KeyOnDisk() && phones >= event.SafeCopies && time.Since(enrolled) < keyNewsFor
+		before := dealing
+		mirror.Do(func(p *phone.Phone, _ clock.Now) { dealing = p.Roster().Dealing() })
+		if status.Phones != phones || dealing != before {
+			phones, news = status.Phones, time.Now()
+		}
+		awaitsKeyNews := phones >= event.SafeCopies && time.Since(news) < keyNewsFor
 		h.resting.Store(status.Online && !awaitsKeyNews)
 	}
 }

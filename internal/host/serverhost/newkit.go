@@ -3,8 +3,10 @@ package serverhost
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -29,12 +31,23 @@ func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 	switch {
 	case status == nil:
 		return nil
+	case status.Ended:
+		return []string{"This server's kit ended when the server that issued it was revoked, so phones refuse it. " +
+			"Start a replacement in an empty folder with the old kit, and begin the change again."}
 	case !status.InForce:
 		return []string{"The change of kit is not finished, or no phone has told this server that it is, so the old kit may still make a server. " +
 			"Finish it with the new kit, in the console or with `lifeboat kit change`."}
 	case len(status.Lagging) > 0:
 		warnings = append(warnings, fmt.Sprintf("Phones that may still trust the old kit: %d. Open the app on each, and if it stays listed, type the code %s there.",
 			len(status.Lagging), status.Code))
+	}
+	if len(status.Leaked) > 0 {
+		warnings = append(warnings, "These phones were given the new kit's keys before their revocation was heard of, so change the kit again: "+
+			strings.Join(status.Leaked, ", ")+".")
+	}
+	if status.Twice {
+		warnings = append(warnings, fmt.Sprintf("Two kits were made with the code %s, and only kit number %d can replace this server. "+
+			"Test each copy with `lifeboat kit check --data`, or change the kit again.", status.Code, status.Changes+1))
 	}
 	if h.earlierKitOpensDisk() {
 		warnings = append(warnings, "The old kit can still open this server's disk. That ends once the records are encrypted again, and "+
@@ -44,5 +57,5 @@ func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 }
 
 func (h *Host) earlierKitOpensDisk() bool {
-	return h.folder.EarlierSecretsUnlock() || h.folder.Store.Rekeying()
+	return h.folder.Lock() == unlock.EveryKit || h.folder.Store.Rekeying()
 }

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/usbcopy"
+	"lifeboat/internal/model/unlock"
 )
 
 const (
@@ -43,9 +44,10 @@ type safeguards struct {
 	free, total uint64
 	usb         *usbcopy.Status
 	standbys    []server.Standby
-	spare       bool      // one is running
-	rebuilding  bool      // so the operator has more urgent things to do than prepare a standby
-	aloneSince  time.Time // when this server took over, or lost its spare; zero if it has done neither
+	lock        unlock.Lock // of the leader's own disk
+	spare       bool        // one is running
+	rebuilding  bool        // so the operator has more urgent things to do than prepare a standby
+	aloneSince  time.Time   // when this server took over, or lost its spare; zero if it has done neither
 }
 
 func (g safeguards) judge() Protection {
@@ -63,10 +65,17 @@ func (g safeguards) judge() Protection {
 	if g.usb != nil && len(g.usb.Unread) > 0 {
 		p.warn(0, "This server does not yet have all that is on the USB stick, so delete nothing there: %s.", strings.Join(g.usb.Unread, "; "))
 	}
+	for _, standby := range g.standbys {
+		if warning := standbyLockWarning(standby, g.lock); warning != "" {
+			p.warn(0, "%s", warning)
+		}
+	}
 	if g.spare || g.rebuilding {
 		return p
 	}
-	ready := func(s server.Standby) bool { return s.State == server.StandbyReady }
+	ready := func(s server.Standby) bool {
+		return s.State == server.StandbyReady || s.State == server.StandbyUnlocked
+	}
 	triedSince := func(s server.Standby) bool { return ready(s) && s.Tried.After(g.aloneSince) }
 	if !g.aloneSince.IsZero() && !slices.ContainsFunc(g.standbys, triedSince) {
 		p.warn(wire.SpareGone, "A spare or standby has taken over, or the spare has gone. Start another spare, or prepare a standby.")
@@ -79,7 +88,7 @@ func (g safeguards) judge() Protection {
 
 // reviewProtection judges the leader's protection afresh, and has its pings carry the result.
 func (h *Host) reviewProtection(c *core) {
-	g := safeguards{usb: h.copyStatus()}
+	g := safeguards{usb: h.copyStatus(), lock: h.folder.Lock()}
 	g.free, g.total = diskSpace(h.Dir())
 	var spareSeen time.Time
 	for _, s := range h.peers.Since(time.Time{}) {

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/folder"
 )
 
@@ -43,6 +44,7 @@ var standbyAdvice = map[server.StandbyState]string{
 	server.StandbyPending:  "Too few phones know this standby's address yet. Open the app on three.",
 	server.StandbyUntried:  "The server has not reached this standby at its address. Check that address, and this machine's firewall.",
 	server.StandbyOutdated: "This standby will not work, as it has another release than the server. Give both the same one.",
+	server.StandbyUnlocked: "This standby would work, but its key is on its disk, and opens the server and the USB stick. Guard it as you would the kit, and switch it on again when the console asks.",
 	server.StandbyUsed:     "This standby's key has been used by a server. Prepare it again, in an empty folder.",
 	server.StandbyRevoked:  "This standby has been revoked, and phones refuse it. Prepare it again, in an empty folder.",
 	StandbyAlone:           "This standby hears no server. It takes over as soon as a phone needs it: open the app on one.",
@@ -145,6 +147,9 @@ func (h *Host) standbyStatus() *Standby {
 		}
 	}
 	status.Advice = standbyAdvice[status.State]
+	if status.State == server.StandbyReady && h.folder.Lock() == unlock.EveryKit {
+		status.Advice += " The old kit still opens its disk, so switch it on again when the console asks."
+	}
 	return status
 }
 

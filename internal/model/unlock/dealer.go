@@ -113,3 +113,11 @@ func (d *Dealer) WithEarlier() []*Dealer {
 	}
 	return append([]*Dealer{d}, d.Earlier...)
 }
+
+// Back is the dealer of the kit that came so many changes before this one's.
+func (d *Dealer) Back(changes int) *Dealer {
+	if d == nil || changes <= 0 {
+		return d
+	}
+	return d.Earlier[changes-1]
+}

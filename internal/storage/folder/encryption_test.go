@@ -45,14 +45,14 @@ func TestWithdrawingTheKeySurvivesAPowerCutAtEveryStep(t *testing.T) {
 		s, k := serverWithNote(t)
 		id := s.Identity
 		storetest.Must(t, id.Save(filepath.Join(s.Dir, identityFile+"123"))) // as a crash may leave
-		for _, step := range s.withdrawal()[:steps] {
+		for _, step := range s.withdrawal(s.Identity.Lock())[:steps] {
 			storetest.Must(t, step())
 		}
 		storetest.Must(t, s.Close())
 
 		s = must(OpenServer(s.Dir, nil, diskstore.Options{}))
 		if s.KeyOnDisk() {
-			storetest.Must(t, s.WithdrawKey())
+			storetest.Must(t, s.SetLock(unlock.OwnKit))
 		} else {
 			if err := s.Unlock(unlock.Key{1}); !errors.Is(err, kit.ErrWrongKey) {
 				t.Errorf("a wrong key gave %v", err)
@@ -74,7 +74,7 @@ func TestWithdrawingTheKeySurvivesAPowerCutAtEveryStep(t *testing.T) {
 
 func TestOnlyItsOwnKitOpensAFolderWhoseIdentityIsDamaged(t *testing.T) {
 	s, k := serverWithNote(t)
-	storetest.Must(t, errors.Join(s.WithdrawKey(), s.Close(), durable.Zero(filepath.Join(s.Dir, identityFile))))
+	storetest.Must(t, errors.Join(s.SetLock(unlock.OwnKit), s.Close(), durable.Zero(filepath.Join(s.Dir, identityFile))))
 	_, other := newSite(t)
 	if _, err := OpenServer(s.Dir, other, diskstore.Options{}); !errors.Is(err, cryptstore.ErrWrongKey) {
 		t.Errorf("another site's kit gave %v", err)

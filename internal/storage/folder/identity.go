@@ -31,7 +31,7 @@ func KeyFromKit(k *kit.Kit) KeySource {
 	return func(server trust.Server) (unlock.Key, error) {
 		if k.Succeeds(server) { // such as a backup from before the change
 			behind := k.Lineage().Changes() - server.Cert.Lineage.Changes()
-			return k.Dealer().Earlier[behind-1].Secret.KeyOf(server.Cert.Key), nil
+			return k.Dealer().Back(behind).Secret.KeyOf(server.Cert.Key), nil
 		}
 		return k.Dealer().Secret.KeyOf(server.Cert.Key), k.Matches(server)
 	}
@@ -62,7 +62,7 @@ func UnlockIdentity(dir string, source KeySource) (*kit.Identity, error) {
 	return locked.Unlock(key)
 }
 
-// readIdentity is kit.LoadIdentity for a folder that may be at any step of WithdrawKey, or have lost power in one.
+// readIdentity is kit.LoadIdentity for a folder that may be at any step of SetLock, or have lost power in one.
 func readIdentity(dir string) (id *kit.Identity, locked *kit.Locked, err error) {
 	for _, name := range []string{identityFile, lockingFile, identityFile} {
 		if id, locked, err = kit.LoadIdentity(filepath.Join(dir, name)); err == nil {
@@ -75,41 +75,61 @@ func readIdentity(dir string) (id *kit.Identity, locked *kit.Locked, err error) 
 	return nil, nil, err
 }
 
-// KeyOnDisk reports whether the folder can be read by whoever has it.
-func (s *Server) KeyOnDisk() bool { return s.keyOnDisk.Load() }
+// Lock says who can open the folder.
+func (s *Server) Lock() unlock.Lock { return unlock.Lock(s.lock.Load()) }
 
-// WithdrawKey takes the key off the disk. The caller must know that others can give it back.
-func (s *Server) WithdrawKey() error {
-	for _, step := range s.withdrawal() {
+// KeyOnDisk reports whether the folder can be read by whoever has it.
+func (s *Server) KeyOnDisk() bool { return s.Lock() == unlock.Open }
+
+// noteLock takes what is on the disk, which is nil for an identity that is not locked.
+func (s *Server) noteLock(locked *kit.Locked) {
+	lock := unlock.OwnKit
+	if locked == nil {
+		lock = unlock.Open
+	} else if len(locked.ForEarlierKits) > 0 {
+		lock = unlock.EveryKit
+	}
+	s.lock.Store(int32(lock))
+}
+
+// SetLock saves the identity again under a lock. The caller must know that others can open that.
+func (s *Server) SetLock(lock unlock.Lock) error {
+	var locked *kit.Locked
+	switch lock {
+	case unlock.EveryKit:
+		locked = s.Identity.LockForEveryKit()
+	case unlock.OwnKit:
+		locked = s.Identity.Lock()
+	case unlock.Open:
+		return s.restoreKey()
+	}
+	for _, step := range s.withdrawal(locked) {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	s.keyOnDisk.Store(false)
-	s.earlierSecretsUnlock.Store(false)
+	s.noteLock(locked)
 	return nil
 }
 
-// withdrawal is the steps of WithdrawKey. The unlocked identity is overwritten, and not only replaced, because its bytes
+// withdrawal is the steps that lock a folder. The unlocked identity is overwritten, and not only replaced, because its bytes
 // would otherwise stay in the disk's free space.
-func (s *Server) withdrawal() []func() error {
+func (s *Server) withdrawal(locked *kit.Locked) []func() error {
 	path, locking := filepath.Join(s.Dir, identityFile), filepath.Join(s.Dir, lockingFile)
 	return []func() error{
-		func() error { return cmp.Or(s.Identity.Lock().Save(locking), durable.HandOver(locking)) },
+		func() error { return cmp.Or(locked.Save(locking), durable.HandOver(locking)) },
 		func() error { return shredDrafts(s.Dir, identityFile) },
 		func() error { return durable.Zero(path) },
 		func() error { return durable.Rename(locking, path) },
 	}
 }
 
-// RestoreKey puts the key back on the disk, for a site that has nobody left to give it.
-func (s *Server) RestoreKey() error {
+func (s *Server) restoreKey() error {
 	path := filepath.Join(s.Dir, identityFile)
 	if err := cmp.Or(s.Identity.Save(path), durable.HandOver(path)); err != nil {
 		return err
 	}
-	s.keyOnDisk.Store(true)
-	s.earlierSecretsUnlock.Store(false)
+	s.noteLock(nil)
 	return nil
 }
 

@@ -46,7 +46,3 @@ func (s *Server) takingUp(id *kit.Identity) []func() error {
 func removeCaches(dir string) error {
 	return cmp.Or(os.RemoveAll(filepath.Join(dir, fileCacheDir)), os.RemoveAll(filepath.Join(dir, summariesDir)), durable.SyncDir(dir))
 }
-
-// EarlierSecretsUnlock reports whether the folder is still unlocked by what phones held before the kit was changed.
-// WithdrawKey ends that.
-func (s *Server) EarlierSecretsUnlock() bool { return s.earlierSecretsUnlock.Load() }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/diskstore"
 	"lifeboat/internal/storage/store/storetest"
@@ -14,7 +15,7 @@ func TestTakingUpAKitSurvivesAPowerCutAtEveryStep(t *testing.T) {
 	for steps := range 3 {
 		s, old := serverWithNote(t)
 		next := must(s.Identity.Successor(kit.NewDraft()))
-		storetest.Must(t, errors.Join(s.WithdrawKey(), s.Store.Sync()))
+		storetest.Must(t, errors.Join(s.SetLock(unlock.OwnKit), s.Store.Sync()))
 		underOldKey := must(s.beneath.Get("\xffnote"))
 		for _, step := range s.takingUp(must(next.NewIdentity(rand.Reader)))[:steps] {
 			storetest.Must(t, step())
@@ -30,7 +31,7 @@ func TestTakingUpAKitSurvivesAPowerCutAtEveryStep(t *testing.T) {
 		s = must(OpenServer(s.Dir, next, diskstore.Options{}))
 		eventually(t, "the records are encrypted again", func() bool { return !s.Store.Rekeying() })
 		storetest.Want(t, s.Store, "note", note)
-		storetest.Must(t, errors.Join(s.WithdrawKey(), s.Close()))
+		storetest.Must(t, errors.Join(s.SetLock(unlock.OwnKit), s.Close()))
 		if found := filesWith(s.Dir, underOldKey); found != nil {
 			t.Errorf("after %d steps, %v still has the note under the old key", steps, found)
 		}
@@ -49,7 +50,7 @@ func TestANewKitReadsABackupFromBeforeTheChange(t *testing.T) {
 	s, _ := serverWithNote(t)
 	second := must(s.Identity.Successor(kit.NewDraft()))
 	third := must(must(second.NewIdentity(rand.Reader)).Successor(kit.NewDraft()))
-	storetest.Must(t, errors.Join(s.WithdrawKey(), s.Close()))
+	storetest.Must(t, errors.Join(s.SetLock(unlock.OwnKit), s.Close()))
 	backup := must(ReadServer(s.Dir, KeyFromKit(third)))
 	defer backup.Close()
 	storetest.Want(t, backup.Store, "note", note)

@@ -37,11 +37,9 @@ type Server struct {
 	FileCache *diskstore.Spool
 	Summaries *diskstore.FileCache
 
-	beneath   *diskstore.Store
-	throttle  func(bytes int)
-	keyOnDisk atomic.Bool
-
-	earlierSecretsUnlock atomic.Bool
+	beneath  *diskstore.Store
+	throttle func(bytes int)
+	lock     atomic.Int32 // an unlock.Lock
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -116,8 +114,7 @@ func (s *Server) identify(k *kit.Kit) error {
 		return err
 	}
 	s.Public = id.WithoutSecrets()
-	s.keyOnDisk.Store(locked == nil)
-	s.earlierSecretsUnlock.Store(locked != nil && len(locked.ForEarlierKits) > 0)
+	s.noteLock(locked)
 	switch {
 	case k == nil && locked != nil:
 		s.Locked = locked
@@ -157,7 +154,7 @@ func (s *Server) replaceIdentity(k *kit.Kit) error {
 	if err := s.openRecords(id); err != nil {
 		return err
 	}
-	return s.RestoreKey()
+	return s.SetLock(unlock.Open)
 }
 
 // recertify replaces a TLS intermediate that an earlier release made without name constraints. Only the kit can.
@@ -166,10 +163,7 @@ func (s *Server) recertify(k *kit.Kit) error {
 		return err
 	}
 	s.Public = s.Identity.WithoutSecrets()
-	if s.KeyOnDisk() {
-		return s.RestoreKey()
-	}
-	return s.WithdrawKey()
+	return s.SetLock(s.Lock())
 }
 
 // Unlock opens the records of a locked folder. A key that fails with kit.ErrWrongKey changes nothing.

@@ -165,6 +165,7 @@ function usbCopy(usb) {
 const standbyFaults = {
   pending: "Too few phones know it yet",
   untried: "Not tried lately: switch it on for a minute",
+  unlocked: "Would work, but its key is on its disk: guard it, and switch it on again",
   outdated: "Will not work: give it this server's release, and switch it on",
 };
 

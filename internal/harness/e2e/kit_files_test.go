@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+)
+
+func TestTheFileOfAPhoneThatMissedASecondChangeOpensWithTheKitOfItsTime(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen", "ambulance")
+	write("safe", 1, phones...)
+	site.changeKit(first, phones...)
+	first.awaitLagging()
+	phones, away := phones[:3], phones[3]
+	stopAll(phones)
+	first.stop()
+	away.writeSecret()
+	awaitAll("local", away)
+	away.stop()
+	first = site.serve("first", first.address())
+	for i, p := range phones {
+		phones[i] = site.runPhone(p.name)
+	}
+	write("safe", 1, phones...)
+	ofItsTime := site.changeKit(first, phones...)
+
+	file := site.handOver("ambulance")
+	run(t, "receive", "--data", first.dir, "--kit", ofItsTime, file)
+	if !readsNote("export", "--partial", "--data", first.dir) {
+		t.Error("the file gave nothing")
+	}
+	refused(t, "an older one", "receive", "--data", first.dir, "--kit", site.kit, file)
+}
+
+func TestAKitFailsItsCheckAgainstAStickThatItCannotOpen(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	first.stop()
+	check(t, os.Mkdir(site.path("stick"), 0o700))
+	first = site.serve("first", first.address(), "--copy", site.path("stick"))
+	phones := site.enrol(first, "amal", "bea", "chen")
+	write("safe", 1, phones...)
+	first.awaitStick("current", 3)
+	oldKit := site.changeKit(first, phones...)
+	write("safe", 1, phones...)
+	first.awaitStick("current", 6)
+	first.stop()
+	refused(t, "needs kit number 2", "kit", "check", "--kit", oldKit, "--copy", site.path("stick"))
+	run(t, "kit", "check", "--kit", site.kit, "--copy", site.path("stick"))
+}
+
+func TestTheOutsidersScriptPassesAnArchiveAfterAChangeOfKit(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen")
+	write("safe", 1, phones...)
+	site.changeKit(first, phones...)
+	write("safe", 1, phones...)
+	first.await("whole", 6)
+	signed := site.save("checkpoint", run(t, "checkpoint", "--data", first.dir))
+	archive := site.save("archive", run(t, "export", "--data", first.dir, "--format", "archive"))
+	if out, err := exec.CommandContext(t.Context(), "python3", "../../../scripts/check-archive.py", archive, signed).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
