@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,11 @@ func newKitCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if copyDir != "" {
+				if err := checkOpens(cmd, copyDir, k, replacement); err != nil {
+					return err
+				}
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The kit is sound. It is for the site %q, code %s, %s.\n",
 				k.Name, kit.Code(k.Site()), k.Origin())
 			if copyDir == "" {
@@ -48,7 +54,7 @@ func newKitCheckCommand() *cobra.Command {
 			for _, site := range usbcopy.Copies(copyDir, replacement, k.Root()) {
 				err = errors.Join(err, checkCopy(cmd, copyDir, site))
 			}
-			return errors.Join(err, usbcopy.CheckOpens(copyDir, replacement, k.Root()))
+			return err
 		},
 	}
 	requiredFlag(cmd, &path, "kit", "the kit's `FILE`")
@@ -63,6 +69,19 @@ func checkKitOf(cmd *cobra.Command, dir string, k *kit.Kit) error {
 	}
 	if err := folder.NoteKitChecked(dir, time.Now()); err != nil {
 		tell(cmd, "warning: the console will not show this check: %v", err)
+	}
+	return nil
+}
+
+// checkOpens fails unless the kit opens the newest copy in dir.
+func checkOpens(cmd *cobra.Command, dir string, k *kit.Kit, replacement *kit.Identity) error {
+	unopened, stale := usbcopy.Unopened(dir, replacement, k.Root())
+	switch list := strings.Join(unopened, "; "); {
+	case list == "":
+	case stale:
+		tell(cmd, "warning: older copies were not checked: %s", list)
+	default:
+		return fmt.Errorf("this kit does not open %s", list)
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ func TestTheSiteKnowsWhetherItsStandbyWouldWork(t *testing.T) {
 	}
 	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version, unlock.OwnKit, false)
 	expect("introduced", server.StandbyUntried)
+	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version, unlock.Open, true)
+	expect("with its key on its disk", server.StandbyUnlocked)
 	s.server.MeetStandby(trust.Cert{Key: key}, url, wire.Version, unlock.OwnKit, true)
 	expect("reached", server.StandbyReady)
 	records := s.server.Roster().Vector().Len()

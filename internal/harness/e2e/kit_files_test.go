@@ -53,6 +53,9 @@ func TestAKitFailsItsCheckAgainstAStickThatItCannotOpen(t *testing.T) {
 
 func TestTheOutsidersScriptPassesAnArchiveAfterAChangeOfKit(t *testing.T) {
 	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("there is no python3")
+	}
 	site, first := newSite(t)
 	phones := site.enrol(first, "amal", "bea", "chen")
 	write("safe", 1, phones...)

@@ -88,14 +88,18 @@ func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 	return copies
 }
 
-// CheckOpens fails if dir has a copy of the site's that a kit cannot open, and says which kit can. The identity is of that kit.
-func CheckOpens(dir string, id *kit.Identity, root trust.Secret) (err error) {
+// Unopened names each copy of the site's in dir that a kit cannot open, with the kit that can. The identity is of that kit.
+// They are stale if all are earlier kits', and a server of this kit has written a copy beside them.
+func Unopened(dir string, id *kit.Identity, root trust.Secret) (copies []string, stale bool) {
+	own := id.Server.Cert.Lineage.Changes()
+	var latest int
 	for _, found := range copiesIn(dir, id, root) {
+		latest = max(latest, found.kitChanges)
 		if found.locked {
-			err = errors.Join(err, fmt.Errorf("this kit does not open %s, which was not checked: it needs kit number %d", found.path(dir), found.kitChanges+1))
+			copies = append(copies, fmt.Sprintf("%s, which needs kit number %d", found.path(dir), found.kitChanges+1))
 		}
 	}
-	return err
+	return copies, latest == own
 }
 
 // hasPrivate reports whether any server has written a private copy in dir, and so has known of a revocation.
