@@ -20,7 +20,8 @@ import (
 const kitWordPrefix = "sq"
 
 // ErrRebuilding is the answer to a revocation of a server, or a change of kit, that comes too early.
-var ErrRebuilding = errors.New("wait for the rebuild to end, so that all that has been validly stamped is known")
+var ErrRebuilding = errors.New("wait for the rebuild or the roll call to end, so that all that has been validly stamped is known; " +
+	"opening the app on more phones ends that sooner")
 
 // A KitPoll is how far a new kit is agreed to. Its lists are of phones' names.
 type KitPoll struct {
@@ -105,6 +106,7 @@ func (s *Server) ChangeKit(root trust.Secret) error {
 		return err
 	}
 	s.announceLostEnds() // the change may make them void
+	s.listRelics(func(signer trust.Key) bool { return signer != s.Key() })
 	held := s.heldSoFar()
 	change := &roster.KitChange{Lineage: kit, Agreements: poll.agreements, HandoverKey: [32]byte(s.cfg.HandoverKeys[0].PublicKey().Bytes())}
 	for _, other := range s.roster.Servers() {

@@ -25,9 +25,6 @@ func (s *Server) noteServer(cert trust.Cert) {
 	} else if s.roster.KnowsServer(cert.Key) {
 		return
 	}
-	if !s.terms.HasRoom(0) {
-		s.openTerm()
-	}
 	_ = s.announce(change) // the term is open, so it cannot fail
 }
 

@@ -19,7 +19,7 @@ import (
 func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
 	cfg.Identity = h.Identity()
-	cfg.DirectoryKey = h.folder.Identity.DirectoryKey()
+	setDirectoryKeys(&cfg, h.folder.Identity)
 	cfg.New = h.folder.New()
 	cfg.Copy = cfg.New && !h.folder.MadeHere()
 	cfg.DiskBehind = h.store.behind
@@ -44,7 +44,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	for wake.After(ctx, reviewEvery) {
 		if time.Since(protectionAt) >= protectionEvery {
 			protectionAt = time.Now()
-			h.reviewProtection(c)
+			h.reviewProtection(c, progress.waitingFor)
 		}
 		var term event.Term
 		var leader peer.Sighting

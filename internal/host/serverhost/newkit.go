@@ -2,12 +2,15 @@ package serverhost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store"
 )
 
 // A NewKit ends Run when the server is to take up a later kit. Its caller must then open the folder again, with that kit.
@@ -18,6 +21,14 @@ func (NewKit) Error() string { return "the server is starting again with its new
 
 // TakeUpKit has Run end with NewKit.
 func (h *Host) TakeUpKit(k *kit.Kit) { h.restart(NewKit{k}) }
+
+// checkKitByRoster is a folder.KitCheck.
+func checkKitByRoster(records store.Store, k *kit.Kit) error {
+	if roster.OfAnotherSite(records, k.Site()) { // any key opens a store of 0.6.0, which is not encrypted
+		return errors.New("it belongs to another site; if the kit is the right one, give it an empty folder")
+	}
+	return roster.Load(records, k.Site()).CheckNextKit(k.Lineage())
+}
 
 // untilNewKit is a context that also ends at TakeUpKit.
 func (h *Host) untilNewKit(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -86,8 +86,9 @@ func (g safeguards) judge() Protection {
 	return p
 }
 
-// reviewProtection judges the leader's protection afresh, and has its pings carry the result.
-func (h *Host) reviewProtection(c *core) {
+// reviewProtection judges the leader's protection afresh, and has its pings carry the result. It is told why a blank
+// server still has no roster, if that is known.
+func (h *Host) reviewProtection(c *core, waitingFor string) {
 	g := safeguards{usb: h.copyStatus(), lock: h.folder.Lock()}
 	g.free, g.total = diskSpace(h.Dir())
 	var spareSeen time.Time
@@ -115,6 +116,9 @@ func (h *Host) reviewProtection(c *core) {
 		}
 		if !g.rebuilding {
 			protection.Warnings = append(h.kitWarnings(s.KitStatus()), protection.Warnings...)
+		}
+		if waitingFor != "" {
+			protection.Warnings = slices.Insert(protection.Warnings, 0, "This server has no records, since "+waitingFor+".")
 		}
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)

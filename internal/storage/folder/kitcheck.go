@@ -2,15 +2,14 @@ package folder
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store"
 )
 
 const kitCheckedFile = "kit-checked"
@@ -24,17 +23,21 @@ func CheckKit(dir string, k *kit.Kit) error {
 	return k.Replaces(id.Server)
 }
 
-// checkAgainstRoster fails if the folder's records show that a kit must not give it a new identity. That step has the records
-// encrypted for the kit, and cannot be undone.
-func (s *Server) checkAgainstRoster(k *kit.Kit) error {
+// A KitCheck fails if a folder's records show that a kit must not give it a new identity. That step has the records encrypted
+// for the kit, and cannot be undone.
+type KitCheck func(records store.Store, k *kit.Kit) error
+
+func (s *Server) checkRecords(k *kit.Kit) error {
 	st, err := decrypt(s.beneath, k.Keys().DiskKey(), k.Keys().EarlierDiskKeys()...)
 	if err != nil {
 		return s.ofAnotherSite(err)
 	}
-	if roster.OfAnotherSite(st, k.Site()) { // any key opens a store of 0.6.0, which is not encrypted
-		return s.ofAnotherSite(errors.New("its records were signed with another kit"))
+	for _, check := range s.kitChecks {
+		if err := check(st, k); err != nil {
+			return fmt.Errorf("%s: %w", s.Dir, err)
+		}
 	}
-	return roster.Load(st, k.Site()).CheckNextKit(k.Lineage())
+	return nil
 }
 
 func (s *Server) ofAnotherSite(sign error) error {

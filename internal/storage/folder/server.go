@@ -37,9 +37,10 @@ type Server struct {
 	FileCache *diskstore.Spool
 	Summaries *diskstore.FileCache
 
-	beneath  *diskstore.Store
-	throttle func(bytes int)
-	lock     atomic.Int32 // an unlock.Lock
+	beneath   *diskstore.Store
+	throttle  func(bytes int)
+	kitChecks []KitCheck
+	lock      atomic.Int32 // an unlock.Lock
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -85,8 +86,8 @@ func Init(dir string, k *kit.Kit) error {
 }
 
 // OpenServer opens a server's folder. If k is given it must be the site's kit. It then unlocks the folder, and makes a
-// replacement server of one that has no sound identity, or whose identity is of an earlier kit.
-func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, error) {
+// replacement server of one that has no sound identity, or whose identity is of an earlier kit, if it passes the checks.
+func OpenServer(dir string, k *kit.Kit, options diskstore.Options, checks ...KitCheck) (*Server, error) {
 	switch {
 	case IsPhone(dir):
 		return nil, fmt.Errorf("%s is a phone's folder, not a server's", dir)
@@ -98,7 +99,7 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	if err != nil {
 		return nil, explainLock(err, dir, "server")
 	}
-	s := &Server{Dir: dir, beneath: beneath, throttle: options.Throttle}
+	s := &Server{Dir: dir, beneath: beneath, throttle: options.Throttle, kitChecks: checks}
 	if err := s.identify(k); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -138,7 +139,7 @@ func (s *Server) identify(k *kit.Kit) error {
 
 // replaceIdentity saves a new identity, but only once the kit has proved to be the one that opens any records that are there.
 func (s *Server) replaceIdentity(k *kit.Kit) error {
-	if err := s.checkAgainstRoster(k); err != nil {
+	if err := s.checkRecords(k); err != nil {
 		return err
 	}
 	id, err := k.NewIdentity(rand.Reader)
