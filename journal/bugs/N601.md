@@ -7,4 +7,4 @@ So a spare that follows the leader between its restart with the new kit and the 
 
 That window is a few seconds, unless the change is interrupted or waits for a rebuild. The fix is to put the kit in the roster's record of each spare, which changes a stored format.
 
-**Test.** `TestASpareThatTookUpTheNewKitEarlyIsNotRevokedByTheChange` is expected to fail.
+**Test.** `TestASpareThatTookUpTheNewKitEarlyIsNotRevokedByTheChange` was expected to fail, until [the fix](N601-early-spare-is-revoked.md).
