@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/report"
@@ -19,7 +20,8 @@ import (
 const kitWordPrefix = "sq"
 
 // ErrRebuilding is the answer to a revocation of a server, or a change of kit, that comes too early.
-var ErrRebuilding = errors.New("wait for the rebuild to end, so that all that has been validly stamped is known")
+var ErrRebuilding = errors.New("wait for the rebuild or the roll call to end, so that all that has been validly stamped is known; " +
+	"opening the app on more phones ends that sooner")
 
 // A KitPoll is how far a new kit is agreed to. Its lists are of phones' names.
 type KitPoll struct {
@@ -116,7 +118,12 @@ func (s *Server) ChangeKit(root trust.Secret) error {
 	s.makeRoom(len(held.Append(nil)) + len(pack.Encode(change)))
 	change.Roster = s.roster.Vector()
 	change.Sign(root)
-	return s.announce(roster.Change{KitChange: change, Stamped: held, Bounded: true})
+	if err := s.announce(roster.Change{KitChange: change, Stamped: held, Bounded: true}); err != nil {
+		return err
+	}
+	s.noteLateDeal()
+	s.publishNoteKey()
+	return nil
 }
 
 func (s *Server) cancelEverySlip() error {
@@ -136,9 +143,15 @@ func (s *Server) KitStatus() *report.KitStatus {
 	}
 	code := trust.CodeOfKit(kit.Kit(s.cfg.Identity.Site))
 	status := &report.KitStatus{Code: code.String(), Changes: kit.Changes(), InForce: s.roster.Kit() == kit, Lagging: []string{}}
+	status.Ended = s.roster.CheckNextKit(kit) != nil
+	kits := kit.Kits(s.cfg.Identity.Site)
+	status.Twice = slices.Contains(kits[:len(kits)-1], kits[len(kits)-1])
 	for _, m := range s.roster.Members() {
 		if clients.Expected(m) && s.kitWordOf(m.Line).Follows != code {
 			status.Lagging = append(status.Lagging, m.Label)
+		}
+		if s.dealtUnawares(m) {
+			status.Leaked = append(status.Leaked, m.Label)
 		}
 	}
 	return status
