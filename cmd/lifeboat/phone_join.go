@@ -59,6 +59,7 @@ func join(ctx context.Context, st store.Store, invitation wire.Invitation) (phon
 	}
 	host := phonehost.Start(engine, phonehost.Config{Store: st, Dial: link.Dialer{}.Dial})
 	defer host.Close()
+	defer host.Leave()
 	err = host.Enrolled(ctx)
 	return host.Status(), err
 }

@@ -144,6 +144,7 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.
 		DialPeer: others.Dial, FindPeers: others.Find, Topics: topics.Of, Report: desk.Report, Log: newLog(cmd),
 	})
 	defer host.Close()
+	defer host.Leave()
 	defer others.Serve(host)()
 	go func() {
 		if err := desk.Feed(cmd.Context(), cmd.InOrStdin(), host); err != nil {

@@ -10,7 +10,7 @@ import (
 // drugList folds the patient's orders, doses and allergies.
 func (p person) drugList() *drugs.List {
 	return drugs.Fold(drugs.Chart{
-		Site: p.family.site, History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe,
+		Site: p.site(), History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe,
 		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled, MayHaveEnded: p.stays.MayHaveEnded(),
 	}, p.family.drugTable)
 }
@@ -18,7 +18,7 @@ func (p person) drugList() *drugs.List {
 // Doubt withdraws what the chart says is due, wherever its holder may lack a dose. It is for a reader who learns what
 // may be missing only after folding.
 func (p *Patient) Doubt(d record.Doubt) {
-	p.Orders = drugs.Doubted(p.Orders, d)
+	p.Orders = drugs.Doubted(p.Orders, p.Narrowed(d))
 	p.Brief = p.WithOrders(p.Orders)
 }
 

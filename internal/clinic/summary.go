@@ -26,6 +26,8 @@ type Summary struct {
 	Readings earlywarning.Readings `json:"-" cbor:"readings"`
 	// Open is what is left to do besides doses. See Tasks.
 	Open tasks.Open `json:"-" cbor:"open"`
+	// Attendants says whose silence puts the doses in doubt.
+	Attendants Attendants `json:"-" cbor:"attendants"`
 	// Rivals are the people who may share the wristband. The identity then names them all.
 	Rivals []identity.Rival `json:"rivals,omitempty"`
 	// Unsorted are the records that may be another patient's.
@@ -171,6 +173,7 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, error) {
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
+	sum.Attendants = p.attendants(sum)
 	sum.Open = tasks.Fold(p.stays.Last().Records)
 	sum.Readings = earlywarning.Latest(p.vitals())
 	sum.rescore(earlywarning.TableOf(s.Scores))

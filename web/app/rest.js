@@ -10,6 +10,8 @@ let touched = performance.now();
 let wake = () => {};
 
 for (const name of ["pointerdown", "keydown", "visibilitychange"]) addEventListener(name, attend, { capture: true });
+// The engine must tell the server that the page is hidden, before the browser freezes it.
+addEventListener("visibilitychange", () => wake(), { capture: true });
 
 function attend() {
   if (performance.now() - touched > attendedMs) wake();

@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 // A Story is a history in the making. A phone holds all of it when it writes, unless the phone is offline.
@@ -232,4 +233,4 @@ func (s *Story) Scores() string { return "" }
 func (s *Story) DrugClasses() string { return "" }
 
 // Awaiting says that the story has all its records.
-func (s *Story) Awaiting() (rebuilding bool, unheardBefore int64) { return false, 0 }
+func (s *Story) Awaiting() (rebuilding bool, silences []silence.Silence) { return false, nil }

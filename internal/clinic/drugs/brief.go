@@ -97,13 +97,13 @@ func (l *List) dosesToSort() (doses []*dose) {
 // Doubted allows for what the holder of a stored brief may lack, so that no board is folded again when a server comes or goes.
 func (b Brief) Doubted(d record.Doubt) Brief {
 	why := whyAllUnknown(d)
-	if why == "" && d.UnheardBefore == 0 {
+	if why == "" && len(d.Silences) == 0 {
 		return b
 	}
 	b.DueUnknown = slices.Clone(b.DueUnknown)
 	var plain []Due
 	for _, due := range b.Due {
-		if why == "" && !couldPrecede(d.UnheardBefore, due.After, due.At) {
+		if why == "" && !couldBeGivenIn(d.Silences, due.After, due.At) {
 			plain = append(plain, due)
 			continue
 		}

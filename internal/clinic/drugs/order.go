@@ -85,6 +85,7 @@ type Order struct {
 	stoppedAt int64
 	lapsedBy  event.ID // the discharge that ended its stay
 	ownDose   int64    // when the last dose under this order was given
+	lead      int64    // how far the last of its records is dated after its stamp
 
 	// These say how far the order can be trusted while older doses are missing.
 	earliest    int64 // the first of its record's times: of care, of writing and of stamping

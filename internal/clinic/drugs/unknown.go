@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 // The reasons why it is not known whether a dose is due.
@@ -15,23 +16,30 @@ const (
 	WhyLost       = "lost"       // a record that is missing may be its dose
 	WhyRebuilding = "rebuilding" // the server is still gathering records
 	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
-	WhyUnheard    = "unheard"    // a phone that the server has not heard since an outage may hold the dose
+	WhyUnheard    = "unheard"    // a phone that fell silent in use, or in an outage, may hold the dose
 )
 
 // mostEarly is how long before it is due a dose is taken to have possibly been given, in milliseconds.
 const mostEarly = 2 * hour
 
-// couldPrecede reports whether a dose that follows one time, and is due at another, could have been given by the end of
-// an outage. That end is zero if there is no outage to allow for.
-func couldPrecede(end, after, due int64) bool { return end != 0 && max(after, due-mostEarly) <= end }
+// couldBeGivenIn reports whether a silent phone could have given a dose that follows one time, and is due at another.
+func couldBeGivenIn(silences []silence.Silence, after, due int64) bool {
+	return slices.ContainsFunc(silences, func(s silence.Silence) bool { return after <= s.Knew && due-mostEarly <= s.Until })
+}
 
-// lastCare is when the order was made, or last had a dose.
-func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) }
+// lastCare is when the order was made, or last had a dose, by the earliest of the clocks that date those.
+func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) - o.lead }
 
-// MayBeOnUnheardPhone reports whether the order's next dose could have been given during the last outage, on a phone
-// that has not been heard since.
+// noteLead allows for a phone's clock that is a little ahead of the server's, by which silences are timed.
+func (o *order) noteLead() {
+	if last := o.lastKnown().Last(); last.Position.Seq != 0 {
+		o.lead = max(0, last.Written()-(last.Entry.Stamped+1)*1000)
+	}
+}
+
+// MayBeOnUnheardPhone reports whether the order's next dose could have been given on a phone that has not been heard since.
 func (o Order) MayBeOnUnheardPhone(d record.Doubt) bool {
-	return o.Open() && couldPrecede(d.UnheardBefore, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
+	return o.Open() && couldBeGivenIn(d.Silences, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
 }
 
 // markUnknown withdraws what is said to be due, wherever the chart could hide a dose.
@@ -49,6 +57,7 @@ func (l *List) markUnknown() {
 		case len(o.unfiled) > 0 || l.chart.Unfiled(o.record):
 			o.doubt(WhyUnfiled)
 		}
+		o.noteLead()
 		o.allowFor(l.chart.Site.Doubt)
 	}
 	// Until a server stamps a record whose clock has jumped, nothing says when its order began, was given or stops.

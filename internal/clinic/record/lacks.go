@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/model/silence"
 )
 
 // A Doubt is what the holder of a chart knows of the history that it does not hold.
@@ -17,8 +18,8 @@ type Doubt struct {
 	AsOf       int64 // when this copy was last known to be current, in Unix milliseconds; zero if never
 	// Live, if set, says how far colleagues' phones have kept an offline copy current since then.
 	Live phrase.Phrase
-	// UnheardBefore, if set, is when the server came back. A phone that it has not heard may hold doses from before then.
-	UnheardBefore int64
+	// Silences is the phones that may hold doses which the last server lacked.
+	Silences []silence.Silence
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.

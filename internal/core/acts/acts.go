@@ -15,6 +15,7 @@ package acts
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -81,7 +82,13 @@ func (d *Desk) WriteOffPhone(name string, off bool) (*roster.Change, error) {
 	if err != nil || m.WrittenOff == off && !m.Superseded {
 		return nil, err
 	}
-	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}}, nil
+	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}, Stamped: d.lastStamped()}, nil
+}
+
+// lastStamped is the last run of positions that the server knows of, if there is one.
+func (d *Desk) lastStamped() event.Spans {
+	extent := d.history.Extent
+	return slices.Clone(extent[max(len(extent)-1, 0):])
 }
 
 // WriteOffGap gives up those of some positions that are missing, or undoes that. Given every position, it does the same
@@ -121,5 +128,5 @@ func (d *Desk) ChangeWard(name, ward string) (*roster.Change, error) {
 	if err != nil || m.Ward == ward {
 		return nil, err
 	}
-	return &roster.Change{Assign: &roster.Assignment{Line: m.Line, Ward: ward}}, nil
+	return &roster.Change{Assign: &roster.Assignment{Line: m.Line, Ward: ward}, Stamped: d.lastStamped()}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 // Up to this many new entries, two pages of the usual size, are added to the last list. After more, the charts that
@@ -17,8 +18,8 @@ const maxAppended = 1 << 15
 
 // A Basis is the history as a list finds it.
 type Basis struct {
-	// UnheardBefore is set by the caller, and sent with the list as wire.List describes.
-	UnheardBefore int64
+	// Silences is set by the caller, and sent with the list as wire.List describes.
+	Silences []silence.Silence
 
 	asOf        int64  // Unix milliseconds
 	standing    string // the site's, at that time

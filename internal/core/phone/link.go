@@ -65,6 +65,8 @@ type link struct {
 	access       accessLink
 	echo         echo
 	pocket       pocketLink
+	presence     wire.Presence // as it was last sent
+	farewell     bool          // the server has answered the last of those
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -233,6 +235,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.unanswered = 0
 	l.syncing = false
 	l.reportDue = true
+	p.reportPresence()
 	p.passOnRoster()
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
@@ -249,6 +252,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.hushed = m.Hush
 		p.link.ponged = true
 		p.link.pocket.newsAt = now.Mono
+	case *wire.Presence:
+		p.link.farewell = *m == p.link.presence
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

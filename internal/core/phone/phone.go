@@ -131,8 +131,9 @@ type Phone struct {
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
 	sharesMoved bool                 // this sync has changed the shares, so another may do more
 
-	timer *quiet.Timer // nil unless the phone sleeps by itself
-	quiet quiet.Decision
+	timer    *quiet.Timer // nil unless the phone sleeps by itself
+	quiet    quiet.Decision
+	presence presence
 
 	out Output
 }
@@ -261,6 +262,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		if l.ackDue {
 			p.acknowledge()
 		}
+		p.reportPresence()
 		p.passOnRoster()
 		p.reportCarried()
 		p.report(now)

@@ -30,6 +30,7 @@ func (p *Phone) SetDevice(d quiet.Device) {
 		p.timer = quiet.NewTimer(p.cfg.SyncPeriod, p.outbox.next.Boot)
 	}
 	p.timer.SetDevice(d)
+	p.presence.screenOff, p.presence.charging = !d.InUse, d.Charging
 }
 
 // Wake has a sleeping phone make its next round now.

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/model/silence"
 )
 
 // Shortfall is the one rule for Rebuilding and Gaps, at a server that has nothing more to fetch or file. It is empty where
@@ -43,7 +44,7 @@ type Evidence struct {
 	Review    []string // the exceptions for what revoked phones and servers wrote
 	HeldBack  bool     // entries whose place in the order is not known are kept out of charts
 
-	UnheardBefore int64 // as in Standing
+	Silences []silence.Silence // as in Standing
 }
 
 // StandingOf weighs the evidence. All that the state does not vouch for is among the exceptions, in words.
@@ -64,7 +65,7 @@ func StandingOf(h *history.History, e Evidence) Standing {
 		Stale:   e.Roll.Stale,
 		Except:  append([]string{}, e.Roll.Except...),
 	}
-	st.UnheardBefore = e.UnheardBefore
+	st.Silences = e.Silences
 	slices.Sort(st.Unheard)
 	if writtenOff > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))

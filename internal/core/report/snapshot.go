@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 )
 
@@ -91,9 +92,9 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 // Standing is the site's.
 func (s *Snapshot) Standing() Standing { return s.standing }
 
-// Awaiting says whether history is still being gathered, and gives the standing's UnheardBefore.
-func (s *Snapshot) Awaiting() (rebuilding bool, unheardBefore int64) {
-	return s.standing.State == Rebuilding, s.standing.UnheardBefore
+// Awaiting says whether history is still being gathered, and gives the standing's Silences.
+func (s *Snapshot) Awaiting() (rebuilding bool, silences []silence.Silence) {
+	return s.standing.State == Rebuilding, s.standing.Silences
 }
 
 // GuideBy gives the snapshot the directory, by whose counts it names the charts of pages that are absent.

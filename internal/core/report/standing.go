@@ -1,6 +1,10 @@
 package report
 
-import "time"
+import (
+	"time"
+
+	"lifeboat/internal/model/silence"
+)
 
 // A State is where a site or a chart stands.
 type State string
@@ -26,9 +30,8 @@ type Standing struct {
 
 	// Best is what the roll call allows. It is the state of a chart that lacks nothing, though the site may.
 	Best State `json:"-"`
-	// UnheardBefore is when this server took over, in Unix milliseconds, or zero if every phone has been heard since.
-	// An unheard phone may hold doses that were given before then.
-	UnheardBefore int64 `json:"-"`
+	// Silences is the phones that may hold doses which the server lacks.
+	Silences []silence.Silence `json:"-"`
 }
 
 // Now is the state for a reader who is not shown AsOf, and will take it for the present.

@@ -72,6 +72,7 @@ func (r *RollCall) Weigh(c *clients.Session, m Message) {
 	if !m.Uploading && (m.IsUnaskedWrites || now-timing.handingOver > burst) {
 		r.NoteEmpty(c)
 	}
+	r.attend(c)
 }
 
 // NoteEmpty notes that a phone had no writes left to hand over when it sent the message that has just arrived.

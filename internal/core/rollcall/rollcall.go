@@ -39,6 +39,10 @@ type RollCall struct {
 	reading   bool        // a job is doing that
 	sessions  clients.Notes[*clients.Session, messages]
 	vouched   clients.Notes[*clients.Client, time.Duration] // all that each wrote before then has been stamped
+
+	attendances clients.Notes[*clients.Client, attendance]
+	outage      outage
+	origin      int64 // see siteTime
 }
 
 // New starts a roll call that waits for one sync period at most.

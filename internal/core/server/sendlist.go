@@ -19,7 +19,7 @@ func (s *Server) sendLists() {
 		return
 	}
 	basis := s.reads.lister.Basis(s.clock.Present(), string(s.stateNow()), s.sharedVersion())
-	basis.UnheardBefore = s.unheardBefore(s.rollCall())
+	basis.Silences = s.roll.Silences(s.rollCall())
 	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {

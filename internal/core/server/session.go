@@ -105,6 +105,11 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.Ping:
 		s.pong(c)
 		s.pollRevoked(c)
+	case *wire.Presence:
+		c.Stance = m.Stance
+		if m.Last {
+			s.sendNow(c, m)
+		}
 	case *wire.Report:
 		return s.onReport(c, m)
 	case *wire.Remnants:
@@ -215,6 +220,7 @@ func (s *Server) watchSessions() {
 		return
 	}
 	s.watched = s.now.Mono
+	s.roll.WatchSilences()
 	records := s.roster.Vector().Len()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		if c := s.sessions[conn]; s.now.Mono-c.LastHeard > silenceLimit && s.cfg.Rehearsal == nil {

@@ -57,23 +57,15 @@ func (s *Server) stateNow() State {
 	return s.shown(Standing{State: report.Best(roll), Stale: roll.Stale, Unheard: roll.Unheard}).Now()
 }
 
-// unheardBefore gives Standing.UnheardBefore, for phones and for the server's own readers alike.
-func (s *Server) unheardBefore(roll rollcall.Result) int64 {
-	if len(roll.Unheard) == 0 {
-		return 0
-	}
-	return s.terms.OpenedAt()
-}
-
 func (s *Server) standing() Standing {
 	roll := s.rollCall()
 	return s.shown(report.StandingOf(s.history, report.Evidence{
-		Roll:          roll,
-		UnheardBefore: s.unheardBefore(roll),
-		Shortfall:     s.shortfall(),
-		Voided:        s.rebuild.salvager.Voided().Len(),
-		Review:        slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
-		HeldBack:      s.holdingBack(),
+		Roll:      roll,
+		Silences:  s.roll.Silences(roll),
+		Shortfall: s.shortfall(),
+		Voided:    s.rebuild.salvager.Voided().Len(),
+		Review:    slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
+		HeldBack:  s.holdingBack(),
 	}))
 }
 

@@ -62,7 +62,6 @@ type Terms struct {
 	lastArrival time.Duration // when a client last connected, or took a step in its handshake
 	firstOpened time.Duration // this counts the time for which the machine slept
 	openedAt    time.Duration
-	openedTime  int64         // see OpenedAt
 	reopenAt    time.Duration // no term is opened before then
 	backoff     time.Duration
 }
@@ -82,16 +81,6 @@ func (t *Terms) Last() event.Term { return t.last }
 
 // Age is how long ago the last term was opened.
 func (t *Terms) Age() time.Duration { return t.now() - t.openedAt }
-
-// OpenedAt is when the last term was opened, in Unix milliseconds by the site's clock as it now stands. The answer
-// changes only if that clock is corrected, so that whatever is worked out from it can be cached.
-func (t *Terms) OpenedAt() int64 {
-	const rounding = 1000
-	if at := t.clock.Present() - t.Age().Milliseconds(); max(at-t.openedTime, t.openedTime-at) > rounding {
-		t.openedTime = at
-	}
-	return t.openedTime
-}
 
 // JustOpened reports whether another term, if opened now, could be numbered ahead of the clock.
 func (t *Terms) JustOpened() bool { return t.Age() < termEvery }
@@ -178,7 +167,7 @@ func (t *Terms) Begin() bool {
 		t.sampled = reported >= fairSample
 		t.firstOpened = t.now() + t.clock.Now.Skipped
 	}
-	t.openedAt, t.openedTime = t.now(), t.clock.Present()
+	t.openedAt = t.now()
 	t.open = term
 	t.last = term
 	t.first = cmp.Or(t.first, term)

@@ -90,6 +90,7 @@ type Change struct {
 	Superseded bool `cbor:"32,keyasint,omitempty"`
 	// Stamped goes with a Revoke, a Role, or a Token's revocation: every position that the server knew of.
 	// With a RevokeServer it is those that the server held, and counts only if Bounded is set.
+	// With an Assign, or the WriteOff of a phone, it has only the last of them.
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
 	// Bounded goes with Stamped: no position beyond that is trusted. Without it, as before 0.6.0, the record's own term
 	// is too, and an empty Stamped stands for all of the earlier terms.
@@ -213,6 +214,8 @@ type Member struct {
 	WrittenAsCarer stretch.Ranges
 	// StampedAsCarer is the positions that were known then.
 	StampedAsCarer event.Spans
+	// StampedInWard is the last positions that were known when it was last written off, or given to another ward.
+	StampedInWard event.Spans
 }
 
 // A Vector says how much of a roster is held: for each term, records 1 to n.

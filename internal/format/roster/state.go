@@ -144,6 +144,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case c.Close != nil:
 		r.close(*c.Close)
 	case c.Assign != nil:
+		r.noteDeparture(c.Assign.Line, c.Stamped)
 		if i, ok := r.byLine[c.Assign.Line]; ok {
 			r.members[i].Ward = c.Assign.Ward
 		}
@@ -154,6 +155,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case len(c.NoteKeys) > 0:
 		r.noteKeys = append(r.noteKeys, c.NoteKeys...)
 	case c.WriteOff != nil:
+		r.noteDeparture(c.WriteOff.Line, c.Stamped)
 		r.writeOff(*c.WriteOff, c.Unsent)
 	case len(c.Reached) > 0:
 		r.reached = r.reached.Union(c.Reached)

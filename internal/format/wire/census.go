@@ -3,6 +3,7 @@ package wire
 import (
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/silence"
 )
 
 // AskList asks for the list of charts in use. A server answers once it is not rebuilding.
@@ -19,9 +20,8 @@ type List struct {
 	AsOf   int64    // Unix milliseconds
 	// Standing is the site's at that time. Unless it is "whole", the list may lack records from before then.
 	Standing string
-	// UnheardBefore is when the server's term opened, in Unix milliseconds, while some phone has not been heard in it.
-	// Otherwise it is zero.
-	UnheardBefore int64
+	// Silences is the phones that may hold doses which the server lacks.
+	Silences []silence.Silence
 }
 
 // AskCharts asks for charts that are behind and that nobody has open.

@@ -1,8 +1,12 @@
 package phonehost
 
 import (
+	"context"
+	"time"
+
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 )
 
@@ -13,7 +17,8 @@ func (h *Host) SetDevice(d quiet.Device) { h.Do(func(p *phone.Phone, _ clock.Now
 // SetAwake wakes the phone or puts it to sleep, as a browser does. A sleeping phone does not dial, and drops its link
 // as soon as it has finished what it had begun. It drops its links with other phones at once.
 func (h *Host) SetAwake(awake bool) {
-	h.Do(func(_ *phone.Phone, now clock.Now) {
+	h.Do(func(p *phone.Phone, now clock.Now) {
+		p.SetShown(awake)
 		h.putToSleep = !awake
 		h.followSleep(now)
 	})
@@ -45,5 +50,22 @@ func (h *Host) Asleep() bool {
 func (h *Host) reportQuiet(s step) {
 	if h.cfg.Quiet != nil && (!s.quiet.Asleep() || s.session == nil) {
 		h.cfg.Quiet(s.quiet)
+	}
+}
+
+// Leave tells the server that the phone is being stopped on purpose, so that its silence casts no doubt on doses.
+// It waits briefly for the answer. Call it before Close, once no more writes can come.
+func (h *Host) Leave() {
+	const patience, lookEvery = time.Second, 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(h.life, patience)
+	defer cancel()
+	for left := false; ; {
+		h.Do(func(p *phone.Phone, _ clock.Now) {
+			p.Leave()
+			left = p.HasLeft()
+		})
+		if left || !wake.After(ctx, lookEvery) {
+			return
+		}
 	}
 }

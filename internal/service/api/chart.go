@@ -324,7 +324,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.mark = markOf(st)
 	c.Fingerprint = read[c.Entity].Fingerprint
 	c.Partial = c.Partial || mayLack
-	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard), UnheardBefore: st.UnheardBefore}
+	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard), Silences: st.Silences}
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}
@@ -333,10 +333,12 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		c.Early = early
 		doubt = c.narrow(doubt)
 	}
-	c.Lacks = site.Lacks(c.timeline, doubt)
 	if c.Patient != nil {
-		c.Patient.Doubt(doubt)
+		if c.Patient.Doubt(doubt); c.Patient.AwaitsPhone() {
+			doubt.Unheard = cmp.Or(doubt.Unheard, -1)
+		}
 	}
+	c.Lacks = site.Lacks(c.timeline, doubt)
 	if st.State == server.Rebuilding && c.Early == nil {
 		return a.hurry(ctx, c, read)
 	}
@@ -389,7 +391,7 @@ func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool)
 		if c.Standing.AsOf.Before(st.AsOf) { // each is read at a moment of its own
 			st.AsOf = c.Standing.AsOf
 		}
-		st.UnheardBefore = max(st.UnheardBefore, c.Standing.UnheardBefore)
+		st.Silences = slices.Concat(st.Silences, c.Standing.Silences)
 		st.Stale = st.Stale || c.Standing.Stale
 		st.Unheard = withOthers(st.Unheard, c.Standing.Unheard)
 		st.Except = withOthers(st.Except, c.Standing.Except)

@@ -146,6 +146,7 @@ func (a *App) Close() {
 	a.mu.Unlock()
 	if host != nil {
 		stopServing()
+		host.Leave()
 		host.Close()
 	}
 }

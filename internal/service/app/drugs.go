@@ -6,8 +6,12 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/live"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/model/silence"
 )
 
 var (
@@ -20,17 +24,34 @@ var (
 // doubtOfDoses says whether a colleague may have recorded a dose on a chart without this phone's knowing.
 func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 	engine := a.host.Status()
+	doubt := record.Doubt{Silences: a.silences(engine)}
+	unfolded := slices.ContainsFunc(chains, func(chain event.Entity) bool { return a.board.stale[chain] })
 	gathering := func(chain event.Entity) bool {
 		standing, _ := a.judge(chain, engine)
-		return standing == rebuilding
+		return standing == rebuilding || standing == checking || a.files().Behind(chain)
 	}
-	if !serving(engine) {
-		return record.Doubt{Offline: !a.blindSpotOf(chains, engine).none()}
+	if serving(engine) {
+		// The list of a server that was rebuilding says nothing of silences.
+		doubt.Rebuilding = a.assurance(engine).Term != engine.Term || slices.ContainsFunc(chains, gathering) || unfolded && a.behind.folding
+	} else {
+		doubt.Offline = !a.blindSpotOf(chains, engine).none()
 	}
-	// Until this server's list has come, nothing says whether it has heard every phone.
-	assured := a.assurance(engine)
-	awaitsList := assured.Term != 0 && assured.Term != engine.Term
-	return record.Doubt{Rebuilding: awaitsList || slices.ContainsFunc(chains, gathering), UnheardBefore: assured.UnheardBefore}
+	return doubt
+}
+
+// silences is the last server's word on who may hold doses, less this phone and those that a hub has heard since.
+func (a *App) silences(engine phone.Status) []silence.Silence {
+	return slices.DeleteFunc(slices.Clone(a.assurance(engine).Silences), func(s silence.Silence) (heard bool) {
+		if s.Phone == 0 {
+			return false
+		}
+		a.host.Do(func(p *phone.Phone, now clock.Now) {
+			member, _ := p.Roster().Member(s.Phone)
+			word, ok := p.Mesh().ViewAt(now).Heard(s.Phone)
+			heard = !member.Copied && (s.Phone == engine.Self.Phone || !serving(engine) && ok && word.Ago <= live.InTouchFor)
+		})
+		return heard
+	})
 }
 
 // doubtsOfColleagues has staff ask before they give a dose that may have been given already.
@@ -46,13 +67,13 @@ func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.P
 		return []phrase.Phrase{phrase.Join(" ", b.partial, c.nameUnheard(b.unheard), mayHaveGiven)}
 	case doubt.Rebuilding:
 		return []phrase.Phrase{dosesNotGathered}
-	case doubt.UnheardBefore != 0 && c.mayBeOnUnheardPhone(draft, who.Key, doubt):
+	case len(doubt.Silences) > 0 && c.mayBeOnUnheardPhone(draft, who.Key, doubt):
 		return []phrase.Phrase{phoneUnheard + " " + mayHaveGiven}
 	}
 	return nil
 }
 
-// mayBeOnUnheardPhone reports whether a dose's order, or another of its drug, is in doubt since the last outage.
+// mayBeOnUnheardPhone reports whether a dose's order, or another of its drug, is in doubt until a silent phone is heard.
 func (a *App) mayBeOnUnheardPhone(dose *record.Record, patient string, doubt record.Doubt) bool {
 	table, err := a.drugTable()
 	if err != nil {
@@ -60,7 +81,7 @@ func (a *App) mayBeOnUnheardPhone(dose *record.Record, patient string, doubt rec
 	}
 	p, _ := a.site().Patient(patient) // reading the chart cache cannot fail
 	return slices.ContainsFunc(p.Orders, func(o drugs.Order) bool {
-		return o.MayBeOnUnheardPhone(doubt) && (o.ID == drugs.OrderOf(dose) || table.Finds(o.Drug, dose.Field("drug")))
+		return o.MayBeOnUnheardPhone(p.Narrowed(doubt)) && (o.ID == drugs.OrderOf(dose) || table.Finds(o.Drug, dose.Field("drug")))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/service/app/chartcache"
 )
 
@@ -25,8 +26,7 @@ type heardList struct {
 	asOf     int64
 	standing string
 	asked    time.Time
-
-	unheardBefore int64
+	silences []silence.Silence
 }
 
 // since goes by the wall clock, since the other stands still while a phone sleeps.
@@ -77,7 +77,7 @@ func (a *App) takeList() {
 	a.files().Adopt(adopted.List, adopted.asOf, a.host.Status().Self.Ward, now())
 	if adopted.standing != rebuilding {
 		a.files().Assure(chartcache.Assurance{
-			AsOf: adopted.asOf, Standing: adopted.standing, Term: adopted.Header.Edition.Term, UnheardBefore: adopted.unheardBefore,
+			AsOf: adopted.asOf, Standing: adopted.standing, Term: adopted.Header.Edition.Term, Silences: adopted.silences,
 		})
 	}
 	a.listed.newest = heard
@@ -92,7 +92,7 @@ func (a *App) takeList() {
 
 // readList gives nil for changes that do not lead to a signed list, and has the whole list asked for next.
 func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
-	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, standing: answer.Standing, asked: a.listed.asked, unheardBefore: answer.UnheardBefore}
+	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, standing: answer.Standing, asked: a.listed.asked, silences: answer.Silences}
 	if len(answer.Packed) == 0 {
 		return heard
 	}

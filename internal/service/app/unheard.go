@@ -71,10 +71,11 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 
 // missedSaved says so if the server saved records after this app's last sync, which no hub can give it.
 func (a *App) missedSaved(engine phone.Status) phrase.Phrase {
-	var last event.Position
+	var last, departure event.Position
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { departure = p.Roster().LastDeparture() })
 	a.view(func(v *live.View) { last = v.Unposted() })
 	switch asOf := a.asOf(engine); {
-	case a.files().Reaches(last):
+	case a.files().Reaches(last) && a.files().HasPassed(departure):
 		return ""
 	case asOf == 0:
 		return notAllPosts

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/service/zones"
 )
 
@@ -57,8 +58,8 @@ type Roster interface {
 	Cleared(entity, kinship event.Entity) event.Spans
 	// Sought is the other positions that may hide one, and that no reachable phone has.
 	Sought(entity, kinship event.Entity) event.Spans
-	// Awaiting says whether history is still being gathered, and before when an unheard phone may have recorded doses.
-	Awaiting() (rebuilding bool, unheardBefore int64)
+	// Awaiting says whether history is still being gathered, and which phones may hold doses that it lacks.
+	Awaiting() (rebuilding bool, silences []silence.Silence)
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -74,9 +75,9 @@ type Roster interface {
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
 func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 	copied, unheard := site.CopiedPhones(), site.Unheard()
-	rebuilding, unheardBefore := site.Awaiting()
+	rebuilding, silences := site.Awaiting()
 	return clinic.Site{
-		Doubt:      record.Doubt{Rebuilding: rebuilding, UnheardBefore: unheardBefore},
+		Doubt:      record.Doubt{Rebuilding: rebuilding, Silences: silences},
 		WrittenOff: site.WrittenOff(),
 		Cleared:    func(chain event.Entity) event.Spans { return site.Cleared(chain, clinic.Care{}.Kinship(chain)) },
 		Sought:     func(chain event.Entity) event.Spans { return site.Sought(chain, clinic.Care{}.Kinship(chain)) },

@@ -1,18 +1,35 @@
 package chartcache
 
-import "lifeboat/internal/model/event"
+import (
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
+)
 
 // An Assurance is a server's word that a list had the site's records up to some time.
 type Assurance struct {
 	AsOf     int64  // Unix milliseconds; zero if no server has given its word
 	Standing string // the site's at that time, which says whether any earlier records were missing or on unheard phones
 
-	Term          event.Term // of the server that gave it
-	UnheardBefore int64      // as in wire.List
+	Term     event.Term        // of the server that gave it
+	Silences []silence.Silence // as in wire.List
+	// UnheardBefore is how release 0.7.0 stored the one silence that it knew of.
+	UnheardBefore int64 `cbor:",omitempty"`
 }
 
 // Assurance is the last one that the cache was given.
-func (c *Cache) Assurance() Assurance { return *c.read.Assurance }
+func (c *Cache) Assurance() Assurance {
+	a := *c.read.Assurance
+	if a.UnheardBefore != 0 {
+		a.Silences, a.UnheardBefore = []silence.Silence{silence.AfterOutage(a.UnheardBefore)}, 0
+	}
+	return a
+}
 
 // Assure replaces it.
 func (c *Cache) Assure(a Assurance) { c.read.Assurance = &a }
+
+// HasPassed is Reaches, for a position that the server may only have known of, and never held.
+func (c *Cache) HasPassed(at event.Position) bool {
+	listed := c.list.Header.Edition.Term > at.Term || !c.listedThrough().Before(at)
+	return listed || c.Reaches(at)
+}

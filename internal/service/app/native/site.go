@@ -151,6 +151,7 @@ func (s *site) tend(ctx context.Context) (busy bool) {
 
 func (s *site) close() error {
 	if host := s.app.Host(); host != nil {
+		host.Leave()
 		host.Close() // this ends a call that is waiting for a full disk
 	}
 	s.inUse.Lock()

@@ -1,0 +1,41 @@
+package phone
+
+import "lifeboat/internal/format/wire"
+
+// To a server, a phone that was put away looks like one that has lost its signal in a nurse's hand. So the phone says
+// beforehand which it would be.
+
+// presence is what the host has said of the phone's use. A phone that is told nothing is always in use.
+type presence struct {
+	hidden    bool // its app is not on the screen
+	screenOff bool
+	charging  bool
+	leaving   bool
+}
+
+// SetShown says whether the phone's app is on the screen.
+func (p *Phone) SetShown(shown bool) { p.presence.hidden = !shown }
+
+// Leave says that the phone is about to stop, and will be given no more writes.
+func (p *Phone) Leave() { p.presence.leaving = true }
+
+// HasLeft reports whether the server has had the phone's last word, or cannot be given it.
+func (p *Phone) HasLeft() bool { return p.link == nil || !p.link.welcomed || p.link.farewell }
+
+func (p *Phone) stance() wire.Stance {
+	local, _, _ := p.outbox.writes.counts()
+	switch use := p.presence; {
+	case local > 0 || !use.hidden && !use.screenOff && !use.leaving:
+		return wire.InUse
+	case use.charging && !use.leaving:
+		return wire.Parked
+	}
+	return wire.Away
+}
+
+func (p *Phone) reportPresence() {
+	if word := (wire.Presence{Stance: p.stance(), Last: p.presence.leaving}); word != p.link.presence {
+		p.link.presence = word
+		p.send(&word)
+	}
+}
