@@ -45,10 +45,10 @@ func Observations(patient event.Entity) post.Topic {
 	return post.NewTopic(post.Routine, "observations "+record.KeyOf(patient.Key))
 }
 
-// urgentVitals has those sets of a patient's vital signs that raise, keep or end a flag on the board. A whole ward
+// urgentVitals has those sets of a patient's vital signs that a flag on the board can rest on. A whole ward
 // subscribes to them, which would take too much airtime for every set.
 func urgentVitals(patient event.Entity) post.Topic {
-	return post.NewTopic(post.Routine, "urgent vitals "+record.KeyOf(patient.Key))
+	return post.NewTopic(post.Chart, "urgent vitals "+record.KeyOf(patient.Key))
 }
 
 func isUrgent(e *event.Event) bool { return gjson.GetBytes(e.Body, "urgent").Type == gjson.True }

@@ -13,7 +13,7 @@ import (
 const (
 	// A boot's newest writes are news, and go ahead of any backlog.
 	freshWrites = 4
-	// Notes and vital signs are posted only from among a boot's newest writes, so a long outbox costs a new hub little.
+	// Beyond a boot's newest writes, only as many of a chart's notes and vital signs are posted as a hub would keep.
 	routineWrites = 64
 	// Signing is slow in a browser. A long outbox is posted so many writes at a time, and no faster than it is sent.
 	writesAtOnce = 128
@@ -28,6 +28,13 @@ type author struct {
 	posted   stretch.Ranges // the writes that the hub has, that are queued for it, or that need no post
 	withheld bool           // one of those is a record of care that is too large to post
 	done     bool           // at the last look, every write had been dealt with
+	routine  map[series]int // how many notes and vital signs it has dealt with since it was last done
+}
+
+// A series is one boot's posts on one topic.
+type series struct {
+	boot  uint64
+	topic post.Topic
 }
 
 // postOwnWrites posts what the hub lacks, the newest first.
@@ -42,7 +49,7 @@ func (v *View) postOwnWrites() {
 	if !v.hub {
 		room -= len(v.uplink.feed.late)
 	}
-	for _, r := range outbox.Minus(a.posted) {
+	for _, r := range slices.Backward(outbox.Minus(a.posted)) {
 		for counter := r.To; counter >= r.From; counter-- {
 			age := uint32(math.MaxUint32) // how many writes have come since
 			if r.Boot == v.cfg.Boot {
@@ -57,13 +64,14 @@ func (v *View) postOwnWrites() {
 		}
 	}
 	saved, before := v.cfg.Phone.LastSaved()
-	for i := range saved {
+	for i := range slices.Backward(saved) {
 		if !a.posted.Has(saved[i].ID) {
 			v.post(&saved[i], math.MaxUint32)
 		}
 	}
 	wasDone := a.done
 	if a.done = len(outbox.Minus(a.posted)) == 0; a.done {
+		a.routine = nil
 		if a.withheld {
 			before = never
 		}
@@ -87,8 +95,8 @@ func (v *View) newestCounter(outbox stretch.Ranges) (newest uint32) {
 func (v *View) post(e *event.Event, age uint32) {
 	v.author.posted.Add(e.ID)
 	topics := v.Topics(e)
-	routine := !slices.ContainsFunc(topics, func(t post.Topic) bool { return t.Class() != post.Routine })
-	if len(topics) == 0 || routine && age >= routineWrites {
+	routine := post.AllRoutine(topics)
+	if len(topics) == 0 || routine && !v.author.countRoutine(series{e.ID.Boot, topics[0]}) && age >= routineWrites {
 		return
 	}
 	it := v.item(post.Sign(v.cfg.Site, v.cfg.Secret, e), e)
@@ -100,6 +108,15 @@ func (v *View) post(e *event.Event, age uint32) {
 	if !v.hub {
 		v.uplink.feed.queue(it, age < freshWrites)
 	}
+}
+
+// countRoutine counts one more write of a series, the newest first, and reports whether a hub would keep it.
+func (a *author) countRoutine(s series) (kept bool) {
+	if a.routine == nil {
+		a.routine = map[series]int{}
+	}
+	a.routine[s]++
+	return a.routine[s] <= s.topic.Limit()
 }
 
 // resume takes a new hub's word on which of the phone's writes it has.

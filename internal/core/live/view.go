@@ -136,6 +136,14 @@ func New(cfg Config) *View {
 	return v
 }
 
+// TopicsOf is Topics, or gives none on a phone that takes no part.
+func (v *View) TopicsOf(e *event.Event) []post.Topic {
+	if v.Topics == nil {
+		return nil
+	}
+	return v.Topics(e)
+}
+
 // Clear forgets every post and subscription.
 func (v *View) Clear() {
 	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}

@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/format/post"
@@ -11,14 +10,17 @@ import (
 const (
 	// An open app learns of a saved write within this time. If the server dies first, the author must post it.
 	savedNewsFor = 12 * time.Second
-	maxLastSaved = 16
+	// lastSavedBytes bounds their memory. Each counts for its body, and for savedOverhead.
+	lastSavedBytes = 1 << 20
+	savedOverhead  = 256
 )
 
 // lastSaved is the writes that have just left the outbox. They are kept in memory only, for the live view.
 type lastSaved struct {
 	writes []savedWrite   // the oldest first
-	before event.Position // the highest of all the other writes that this disk has seen safe
+	before event.Position // the highest of the other writes that this disk has seen safe, and that a colleague may need
 	newest event.Position // the highest of them all
+	bytes  int
 }
 
 type savedWrite struct {
@@ -27,16 +29,25 @@ type savedWrite struct {
 }
 
 // add takes a write that has become safe.
-func (s *lastSaved) add(w *pending) {
+func (s *lastSaved) add(w *pending, isCare func(*pending) bool) {
 	s.newest = later(s.newest, w.position)
-	if w.cached == nil || w.bodySize > post.MaxBytes {
+	switch {
+	case w.bodySize > post.MaxBytes && !isCare(w):
+	case w.bodySize > post.MaxBytes || w.cached == nil:
 		s.before = later(s.before, w.position)
-		return
+	default:
+		s.writes = append(s.writes, savedWrite{*w.cached, w.position})
+		s.bytes += len(w.cached.Body) + savedOverhead
 	}
-	s.writes = append(s.writes, savedWrite{*w.cached, w.position})
-	if len(s.writes) > maxLastSaved {
+	for s.bytes > lastSavedBytes {
 		s.dropOldest()
 	}
+}
+
+// isCare is false of a write that no dose or board rests on, such as a picture or a note.
+func (o *outbox) isCare(w *pending) bool {
+	e, err := o.event(w)
+	return err != nil || o.topicsOf == nil || !post.AllRoutine(o.topicsOf(&e))
 }
 
 // expire drops the writes that a server has had long enough to pass on. It is called while the phone has one.
@@ -48,7 +59,9 @@ func (s *lastSaved) expire(siteTime int64) {
 
 func (s *lastSaved) dropOldest() {
 	s.before = later(s.before, s.writes[0].position)
-	s.writes = slices.Delete(s.writes, 0, 1)
+	s.bytes -= len(s.writes[0].event.Body) + savedOverhead
+	s.writes[0] = savedWrite{}
+	s.writes = s.writes[1:]
 }
 
 func later(a, b event.Position) event.Position {

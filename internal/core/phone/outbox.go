@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
@@ -71,6 +72,7 @@ type outbox struct {
 	link     event.ID // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
 	saved    lastSaved
+	topicsOf func(*event.Event) []post.Topic
 	released trace    // what is stored under lastKey
 	receipts uint64   // the number of the newest stored receipt
 	next     event.ID // of the next write
@@ -226,7 +228,7 @@ func (o *outbox) mayBeOvertaken() bool {
 func (o *outbox) release(safe event.Spans) (notices []Notice) {
 	taken := o.writes.take(safe)
 	for _, w := range taken {
-		o.saved.add(w)
+		o.saved.add(w, o.isCare)
 	}
 	o.noteReleased(taken)
 	for _, w := range taken {

@@ -32,6 +32,7 @@ func (p *Phone) openMesh() {
 		Site: p.id.Site, Secret: p.id.Secret, Boot: p.outbox.next.Boot, Roster: p.roster, Store: p.store, Carried: p.carried,
 		Phone: meshed{p}, Random: p.cfg.Random,
 	})
+	p.outbox.topicsOf = p.mesh.View().TopicsOf
 }
 
 func (p *Phone) drainMesh(now clock.Now) {

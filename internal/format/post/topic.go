@@ -3,6 +3,7 @@ package post
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // A Topic is something that a phone can subscribe to, such as one patient's doses. Its low two bits are its class, and the
@@ -15,7 +16,7 @@ type Class uint32
 // The classes.
 const (
 	Routine   Class = iota // one chart's notes and vital signs, of which only the latest matter
-	Chart                  // one chart's doses, or its other records of care
+	Chart                  // one chart's doses, its urgent vital signs, or its other records of care
 	Wide                   // records of many charts
 	classBits = 2
 )
@@ -39,4 +40,9 @@ func (t Topic) Limit() int {
 	default:
 		return 2048
 	}
+}
+
+// AllRoutine reports whether a write with these topics is no record of care, but at most a note or vital signs.
+func AllRoutine(topics []Topic) bool {
+	return !slices.ContainsFunc(topics, func(t Topic) bool { return t.Class() != Routine })
 }

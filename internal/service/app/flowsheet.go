@@ -2,7 +2,6 @@ package app
 
 import (
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic/earlywarning"
@@ -47,11 +46,17 @@ type DraftVitals struct {
 	Body json.RawMessage `json:"body"`
 }
 
-// bearsOnFlag reports whether the patient is flagged before a set of vital signs, or would be after it. The form then marks
-// the set as urgent, so that hubs pass it to the whole ward while there is no server.
+// bearsOnFlag reports whether a set of vital signs could count towards a flag: the patient has one, or the set gives or
+// replaces a reading that has points. The form then marks it as urgent, so that hubs pass it to the whole ward while there
+// is no server. A board that has all such sets has the same points for each sign as the chart.
 func (a *App) bearsOnFlag(draft DraftVitals) bool {
-	p := a.chart(Query{Key: draft.Key})
-	readings := maps.Clone(p.Readings)
-	readings.Add(record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindVitals, Time: a.siteNow(), Body: draft.Body}}))
-	return p.Flag != nil || a.scoreTable().Score(p.Identity, readings).Level != ""
+	p, table := a.chart(Query{Key: draft.Key}), a.scoreTable()
+	var taken earlywarning.Readings
+	taken.Add(record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindVitals, Time: a.siteNow(), Body: draft.Body}}))
+	replaced := slices.ContainsFunc(table.Score(p.Identity, p.Readings).Causes, func(old earlywarning.Reading) bool {
+		_, again := taken[old.Sign]
+		return again
+	})
+	alone := table.Score(p.Identity, taken)
+	return p.Flag != nil || replaced || len(alone.Causes) > 0 || alone.Level != "" || alone.AgeUnread
 }
