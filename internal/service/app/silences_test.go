@@ -1,0 +1,302 @@
+package app
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/transport"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/english"
+)
+
+const inPocket = `{"visible":false}`
+
+// A radio is one phone's way to the server, which can be cut with no word to either side.
+type radio struct {
+	site *testSite
+	mu   sync.Mutex
+	off  bool
+	link transport.Link
+}
+
+func (r *radio) dial(ctx context.Context, url string) (link transport.Link, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.off {
+		return nil, errors.New("out of reach")
+	}
+	r.link, err = r.site.dial(ctx, url)
+	return r.link, err
+}
+
+func (r *radio) setReach(inReach bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.off = !inReach; r.off && r.link != nil {
+		r.link.Close()
+	}
+}
+
+// fitRadio reopens an app with a radio, and no way to a hub.
+func (s *testSite) fitRadio(a *offline) *radio {
+	a.Close()
+	r := &radio{site: s}
+	a.App = must(Open(Config{Store: a.records, Cache: a.cache, Dial: r.dial, Origin: "https://site.test"}))
+	s.t.Cleanup(a.App.Close)
+	a.use(10*time.Second, onScreen)
+	return r
+}
+
+// dueOnServer says how a patient's first order stands for the server's own readers.
+func (s *testSite) dueOnServer(key string) string {
+	var view cases.View
+	s.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
+	site, _ := view.Site(nil).Within(view.Charts, clinic.Need{})
+	return must(site.Patient(key)).Orders[0].DueState
+}
+
+// wantEverywhere checks the morphine on bea's chart, board and form, and on the server.
+func (w *darkWard) wantEverywhere(state string) {
+	w.t.Helper()
+	doubted := state == drugs.DueUnknown
+	if chart := w.bea.wantDue(state); doubted && chart.Complete {
+		w.t.Errorf("the chart says: %s", english.Of(chart.Lacks))
+	}
+	if doubted {
+		w.bea.wantOnBoard(0, 1)
+	} else {
+		w.bea.wantOnBoard(1, 0)
+	}
+	if got := w.bea.warningsOf(morphineDose); strings.Contains(got, english.Of(phoneUnheard)) != doubted {
+		w.t.Errorf("a dose draws %q", got)
+	}
+	if got := w.dueOnServer("P-1"); got != state {
+		w.t.Errorf("on the server, due is %q, want %q", got, state)
+	}
+}
+
+func TestAPhoneThatVanishesInUsePutsItsWardsDosesInDoubt(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		radio := w.fitRadio(&w.amal)
+		radio.setReach(false)
+		w.work(30 * time.Second)
+		w.wantEverywhere(drugs.DueUnknown)
+		radio.setReach(true)
+		w.work(30 * time.Second)
+		w.wantEverywhere(drugs.DueYes)
+	})
+}
+
+func TestADoseThatFallsDueLongAfterAPhoneVanishedIsInDoubtByThen(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		radio := w.fitRadio(&w.amal)
+		w.amal.write("P-1", "drug_dose", fmt.Sprintf(`"body":{"drug":"morphine","dose":"5 mg","route":"IV","at":%d}`, now()-(90*time.Minute).Milliseconds()))
+		w.work(10 * time.Second)
+		radio.setReach(false)
+		w.bea.use(time.Minute, onScreen)
+		w.bea.wantDue(drugs.DueYes)
+		time.Sleep(40 * time.Minute)
+		w.bea.use(time.Minute, onScreen)
+		w.wantEverywhere(drugs.DueUnknown)
+	})
+}
+
+func TestAPhoneThatIsPutAwayOrClosedCastsNoDoubt(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		inWard(t, func(_ *testing.T, w *darkWard) {
+			radio := w.fitRadio(&w.amal)
+			if closed {
+				w.amal.Close()
+			} else {
+				w.amal.use(time.Second, inPocket)
+			}
+			radio.setReach(false)
+			w.bea.use(2*time.Minute, onScreen)
+			w.wantEverywhere(drugs.DueYes)
+		})
+	}
+}
+
+func TestAnotherWardsVanishedPhoneMattersOnlyIfItHadThePatient(t *testing.T) {
+	for _, how := range []string{"never", "wrote on the chart", "the patient passed through"} {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			t.Log(how)
+			chen := w.enrol("chen", "theatre")
+			radio, want := w.fitRadio(&chen), drugs.DueUnknown
+			switch how {
+			case "never":
+				want = drugs.DueYes
+			case "wrote on the chart":
+				chen.write("P-1", "triage", `"body":{"category":"red"}`)
+			default:
+				w.amal.write("P-1", "move", `"body":{"ward":"theatre"}`)
+				w.amal.write("P-1", "move", `"body":{"ward":"A"}`)
+			}
+			w.work(10 * time.Second)
+			radio.setReach(false)
+			w.work(time.Minute)
+			w.wantEverywhere(want)
+		})
+	}
+}
+
+func TestAfterAnOutageOfTheNetworkAloneEvenAPocketedPhoneMustBeHeard(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.hub.Leave()
+		w.hub.Close()
+		chen := w.enrol("chen", "theatre")
+		amals, beas, chens := w.fitRadio(&w.amal), w.fitRadio(&w.bea), w.fitRadio(&chen)
+		w.amal.use(time.Minute, inPocket)
+		for _, r := range []*radio{amals, beas, chens} {
+			r.setReach(false)
+		}
+		time.Sleep(time.Minute)
+		if got := w.dueOnServer("P-1"); got != drugs.DueUnknown {
+			t.Errorf("on the server that is cut off, due is %q", got)
+		}
+		beas.setReach(true)
+		chens.setReach(true)
+		w.bea.use(time.Minute, onScreen)
+		w.wantEverywhere(drugs.DueUnknown)
+		amals.setReach(true)
+		w.bea.use(time.Minute, onScreen)
+		w.wantEverywhere(drugs.DueYes)
+	})
+}
+
+func TestASecondOutageKeepsTheDoubtOfTheFirst(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		chen := w.enrol("chen", "theatre")
+		w.loseServer()
+		chen.write("P-1", "drug_dose", morphineDose)
+		chen.Close()
+		w.start()
+		w.work(time.Minute)
+		w.bea.wantDue(drugs.DueUnknown)
+		w.loseServer()
+		w.work(time.Minute)
+		w.bea.wantDue(drugs.DueUnknown)
+	})
+}
+
+func TestAnAppThatLacksALeaversDoseSaysSo(t *testing.T) {
+	for name, act := range map[string]func(*server.Server) error{
+		"revoked":     func(s *server.Server) error { return s.Revoke("amal") },
+		"written off": func(s *server.Server) error { return s.WriteOffPhone("amal", true) },
+		"moved":       func(s *server.Server) error { return s.ChangeWard("amal", "B") },
+	} {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			t.Log(name)
+			w.startHub("store", "office")
+			w.work(time.Minute)
+			w.bea.Close()
+			w.amal.write("P-1", "drug_dose", morphineDose)
+			w.amal.use(time.Minute, onScreen)
+			w.amal.Close()
+			w.do(func(s *server.Server) { must(0, act(s)) })
+			time.Sleep(10 * time.Second)
+			w.stop()
+			w.reopen(&w.bea)
+			w.bea.use(30*time.Second, onScreen)
+			if said := english.Of(w.bea.wantDue(drugs.DueUnknown).Lacks); !strings.Contains(said, "lacks records that were saved between") {
+				t.Errorf("the chart says: %s", said)
+			}
+		})
+	}
+}
+
+func TestAnAppThatIsBackInReachCallsNoGivenDoseDue(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		radio := w.fitRadio(&w.bea)
+		radio.setReach(false)
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.work(time.Minute)
+		radio.setReach(true)
+		time.Sleep(10 * time.Second) // it has a link, and has yet to look at what came
+		for range 100 {
+			if due := ask[[]Row](w.bea, "board", "null")[0].Due; len(due) > 0 && due[0].At <= now() {
+				t.Fatal("the dose is plainly due")
+			}
+			w.bea.use(time.Millisecond, onScreen)
+		}
+		w.bea.wantOnBoard(1, 0)
+	})
+}
+
+func TestAServersSlowClockDoesNotEndTheDoubt(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.startHub("store", "office")
+		w.loseServer()
+		w.amal.Close()
+		right := w.clock
+		w.mu.Lock()
+		w.clock = func() clock.Now {
+			now := right()
+			now.Wall -= (3 * time.Hour).Milliseconds()
+			return now
+		}
+		w.mu.Unlock()
+		w.start()
+		w.bea.use(time.Minute, onScreen)
+		w.wantEverywhere(drugs.DueUnknown)
+	})
+}
+
+// Twelve phones serve two wards. A third have gone home, and each of the rest is out of its pocket for one minute in five.
+// Pockets go in and out of reach at will, and once in the hour a phone that is in use is out of reach for a minute.
+func TestDoubtIsRareOnAnOrdinaryDay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minutes = 60
+		s, random := newTestSite(t, 1024), rand.New(rand.NewPCG(1, 2))
+		phones, radios := make([]offline, 12), make([]*radio, 12)
+		for i := range phones {
+			phones[i] = s.enrol(fmt.Sprint("phone ", i), fmt.Sprint(i%2))
+			radios[i] = s.fitRadio(&phones[i])
+			phones[i].write(fmt.Sprint("P-", i), "register", fmt.Sprintf(`"body":{"ward":"%d"}`, i%2))
+			phones[i].write(fmt.Sprint("P-", i), "drug_order", morphineOrder)
+			phones[i].use(time.Second, inPocket)
+			radios[i].setReach(i < 8)
+		}
+		var shown, doubted, served, doubtedOnServer int
+		for minute := range minutes {
+			var inHand []offline
+			for i, a := range phones[:8] {
+				used := random.IntN(5) == 0 || i == 0 && minute/2 == 15
+				if used {
+					inHand = append(inHand, a)
+				} else {
+					a.use(time.Millisecond, inPocket)
+				}
+				radios[i].setReach((used || random.IntN(4) > 0) && (i != 0 || minute != 31))
+			}
+			useAll(time.Minute, inHand...)
+			for _, a := range inHand {
+				for _, row := range ask[[]Row](a, "board", "null") {
+					if ask[Status](a, "status", "null").Online {
+						shown, doubted = shown+1, doubted+len(row.DueUnknown)
+					}
+				}
+			}
+			for i := range phones {
+				if served++; s.dueOnServer(fmt.Sprint("P-", i)) != drugs.DueYes {
+					doubtedOnServer++
+				}
+			}
+		}
+		t.Logf("in doubt: %d of %d on boards, and %d of %d on the server", doubted, shown, doubtedOnServer, served)
+		if shown == 0 || (doubted+doubtedOnServer)*100 >= shown+served {
+			t.Error("that is not under 1%")
+		}
+	})
+}
