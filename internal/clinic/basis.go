@@ -29,6 +29,7 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 		return append(p.Of(record.KindRegister), places(k, p)...)
 	},
 	record.KindFiling:  places,
+	record.KindVitals:  latestSets,
 	record.KindSplit:   divided,
 	record.KindOrder:   drugRecords,
 	record.KindAllergy: drugRecords,
@@ -40,6 +41,15 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 }
 
 func places(_ record.Knowledge, p person) record.History { return p.stays.Basis() }
+
+// latestSets gives the unstamped vital signs that the chart shows. Only an edge can put a new set after those, if a clock is wrong.
+func latestSets(_ record.Knowledge, p person) record.History {
+	vitals := p.vitals()
+	shown := signs(vitals)
+	return slices.DeleteFunc(vitals, func(r *record.Record) bool {
+		return r.Position.Seq != 0 || !slices.ContainsFunc(shown, func(s Sign) bool { return s.Record == r.ID })
+	})
+}
 
 func drugRecords(_ record.Knowledge, p person) record.History {
 	return slices.Concat(p.Of(record.KindDose), p.drugList().OpenOrders(), p.Of(record.KindAllergy))

@@ -17,7 +17,7 @@ func (sum *Summary) rescore(table *earlywarning.Table) {
 // TakeVitals brings the flag up to date with one more set of vital signs, which costs far less than folding the chart
 // again. It does nothing, and answers false, if the set is not plainly the latest.
 func (sum *Summary) TakeVitals(r *record.Record, table *earlywarning.Table) bool {
-	if r.DoneEarlier() || sum.Discharged != "" || r.At() < sum.Readings.At() {
+	if r.DoneEarlier() || r.ClockJumped() || sum.Discharged != "" || r.At() < sum.Readings.At() {
 		return false
 	}
 	sum.Readings.Add(r)

@@ -182,6 +182,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
 	detailsInDoubt(in, k, p)
 	restartsInDoubt(in, k, p)
+	p.raiseMisdated(in, sum, list)
 	lateArrivals(in, k, p.History, list)
 	list.Raise(in)
 	endedBySender(in, p.History, list)

@@ -29,7 +29,8 @@ func unlikely(m record.Measure, r *record.Record) bool {
 
 // vitals gives the latest stay's sets of vital signs, in order of care.
 func (p person) vitals() record.History {
-	return p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals))
+	vitals, _ := p.worstOrder(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals)))
+	return vitals
 }
 
 // scoredVitals gives those that say how the patient is now. After a discharge, only those under To sort can.

@@ -182,7 +182,7 @@ func (u *Unit) apply(r *record.Record) {
 		}
 	case record.KindTransfusion:
 		u.addPatient(r)
-		u.given[r.ID] = transfused{stands: true, faults: u.faultsAt(r.At())}
+		u.given[r.ID] = transfused{stands: true, faults: u.faultsAt(r.LatestAt())}
 	}
 	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
 		u.Fate = fate

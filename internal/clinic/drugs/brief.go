@@ -32,6 +32,8 @@ type Due struct {
 
 	// After is when the order was made, or last had a dose. It is not stored, and without it a dose is only doubted more.
 	After int64 `json:"-"`
+	// Unstamped is the date of that record, if it has no stamp.
+	Unstamped int64 `json:"-" cbor:"unstamped,omitempty"`
 }
 
 // An UnfiledDose is a dose that staff must file before it is known what is due, with the orders to choose from.
@@ -67,7 +69,7 @@ func (b Brief) WithOrders(orders []Order) Brief {
 	b.Due, b.DueUnknown, b.Running = nil, nil, nil
 	for _, o := range orders {
 		due := Due{Drug: o.Drug, At: cmp.Or(o.DueAt, o.ExpectedAt, o.StartsAt), Until: o.EndsAt, Allergy: o.Allergy, Why: o.UnknownWhy}
-		due.After = o.lastCare()
+		due.After, due.Unstamped = o.lastCare(), o.unstamped
 		switch {
 		case o.DueState == DueYes:
 			b.Due = append(b.Due, due)
@@ -96,18 +98,20 @@ func (l *List) dosesToSort() (doses []*dose) {
 
 // Doubted allows for what the holder of a stored brief may lack, so that no board is folded again when a server comes or goes.
 func (b Brief) Doubted(d record.Doubt) Brief {
-	why := whyAllUnknown(d)
-	if why == "" && len(d.Silences) == 0 {
-		return b
-	}
 	b.DueUnknown = slices.Clone(b.DueUnknown)
 	var plain []Due
 	for _, due := range b.Due {
-		if why == "" && !couldBeGivenIn(d.Silences, due.After, due.At) {
+		due.Why = whyAllUnknown(d)
+		if couldBeGivenIn(d.Silences, due.After, due.At) {
+			due.Why = cmp.Or(due.Why, WhyUnheard)
+		}
+		if record.InFuture(due.Unstamped, d.Now) {
+			due.Why, due.At = cmp.Or(due.Why, WhyClock), min(due.At, d.Now)
+		}
+		if due.Why == "" {
 			plain = append(plain, due)
 			continue
 		}
-		due.Why = cmp.Or(why, WhyUnheard)
 		b.DueUnknown = append(b.DueUnknown, due)
 	}
 	slices.SortStableFunc(b.DueUnknown, soonestFirst)

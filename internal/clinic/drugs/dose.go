@@ -33,7 +33,8 @@ type Dose struct {
 
 // ReadDose reads a dose's record, in Lifeboat's fields or as a FHIR MedicationAdministration.
 func ReadDose(r *record.Record) Dose {
-	d := Dose{ID: r.ID, Order: OrderOf(r), Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Given: Given(r), At: r.At()}
+	d := Dose{ID: r.ID, Order: OrderOf(r), Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Given: Given(r)}
+	d.At = r.NoLaterThanStamp(r.At())
 	if !d.Given {
 		d.Reason = r.Field("reason")
 	}

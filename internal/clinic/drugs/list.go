@@ -37,6 +37,7 @@ type List struct {
 	given     map[string][]*dose  // by drug
 	counted   map[string][]*dose  // the same by each substance that they count as, once dosesOf is called
 	matches   map[*name][]allergy // the allergies that each drug matches, once compared
+	misdated  record.History      // see Misdated
 	compared  int
 	overflow  bool // there were too many drugs and allergies to compare them all
 	// acts has each drug's orders and doses in the order of their writing. Overlooked fills in these two when it is first called.

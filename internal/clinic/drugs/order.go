@@ -86,6 +86,7 @@ type Order struct {
 	lapsedBy  event.ID // the discharge that ended its stay
 	ownDose   int64    // when the last dose under this order was given
 	lead      int64    // how far the last of its records is dated after its stamp
+	unstamped int64    // that record's date, if it has no stamp
 
 	// These say how far the order can be trusted while older doses are missing.
 	earliest    int64 // the first of its record's times: of care, of writing and of stamping
@@ -121,7 +122,8 @@ func (p *Prescription) sameRegimen(other *Prescription) bool {
 func ReadOrder(r *record.Record) Prescription {
 	status := r.Field("status")
 	p := Prescription{
-		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Time: r.At(), StartsAt: r.At(),
+		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r),
+		Time: r.NoLaterThanStamp(r.At()), StartsAt: r.NoLaterThanStamp(r.At()),
 		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
 		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",

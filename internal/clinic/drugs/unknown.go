@@ -13,6 +13,7 @@ import (
 const (
 	WhyTiming     = "timing"     // the order's timing could not be read
 	WhyUnfiled    = "unfiled"    // the order, or a dose that may be its own, is under To sort
+	WhyClock      = "clock"      // a wrong clock dated the order, or a dose that may be its last
 	WhyLost       = "lost"       // a record that is missing may be its dose
 	WhyRebuilding = "rebuilding" // the server is still gathering records
 	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
@@ -30,10 +31,12 @@ func couldBeGivenIn(silences []silence.Silence, after, due int64) bool {
 // lastCare is when the order was made, or last had a dose, by the earliest of the clocks that date those.
 func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) - o.lead }
 
-// noteLead allows for a phone's clock that is a little ahead of the server's, by which silences are timed.
-func (o *order) noteLead() {
-	if last := o.lastKnown().Last(); last.Position.Seq != 0 {
-		o.lead = max(0, last.Written()-(last.Entry.Stamped+1)*1000)
+// noteClock notes how the clock that dated the order's last record stood with the server's, by which silences are timed.
+func (o *order) noteClock() {
+	if last := o.lastKnown().Last(); last.Position.Seq == 0 {
+		o.unstamped = last.Written()
+	} else {
+		o.lead = max(0, last.NoLaterThanStamp(last.Written())-(last.Entry.Stamped+1)*1000)
 	}
 }
 
@@ -57,18 +60,10 @@ func (l *List) markUnknown() {
 		case len(o.unfiled) > 0 || l.chart.Unfiled(o.record):
 			o.doubt(WhyUnfiled)
 		}
-		o.noteLead()
+		o.noteClock()
 		o.allowFor(l.chart.Site.Doubt)
 	}
-	// Until a server stamps a record whose clock has jumped, nothing says when its order began, was given or stops.
-	for _, r := range l.chart.History {
-		if r.Position.Seq != 0 || !r.ClockJumped() || !r.Stands() {
-			continue
-		}
-		if o := cmp.Or(l.byID[r.ID], l.byID[r.Subject()], l.byID[OrderOf(r)]); o != nil {
-			o.doubt(WhyOffline)
-		}
-	}
+	l.doubtMisdated()
 }
 
 // doubt marks an open order as one that may have a later dose than the chart shows. It marks a lapsed one too, since that
@@ -88,6 +83,10 @@ func (o *Order) allowFor(d record.Doubt) {
 	o.doubt(whyAllUnknown(d))
 	if o.MayBeOnUnheardPhone(d) {
 		o.doubt(WhyUnheard)
+	}
+	if record.InFuture(o.unstamped, d.Now) {
+		o.doubt(WhyClock)
+		o.ExpectedAt = min(o.ExpectedAt, d.Now)
 	}
 }
 

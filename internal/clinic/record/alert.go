@@ -19,6 +19,7 @@ const (
 	AlertUnit   = "unit"
 	AlertLate   = "late"
 	AlertOrder  = "order"
+	AlertClock  = "clock"
 
 	AlertIdentity = "identity"
 	AlertUnsorted = "unsorted"

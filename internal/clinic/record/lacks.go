@@ -20,6 +20,8 @@ type Doubt struct {
 	Live phrase.Phrase
 	// Silences is the phones that may hold doses which the last server lacked.
 	Silences []silence.Silence
+	// Now is the holder's time, if it may have records with no stamp.
+	Now int64
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.

@@ -83,7 +83,7 @@ func Fold(stay record.History) (open Open) {
 		case r.Kind == record.KindTask && r.Field("done") != "":
 			done[closing{KindOf(r), r.Ref("done")}] = true
 		case r.Kind == record.KindTask:
-			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), r.CareTime(), "due"))
+			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), careTime(r), "due"))
 		}
 	}
 	open.Recorded = slices.DeleteFunc(open.Recorded, func(t Task) bool { return done[closing{t.Kind, t.Record}] })
@@ -92,14 +92,17 @@ func Fold(stay record.History) (open Open) {
 
 // Observe takes in one more set of vital signs, in any order. Only one with a sign of circulation or breathing counts.
 func (o *Open) Observe(r *record.Record) {
-	if r.CareTime() < o.Observed || r.Field("pulse", "systolic", "resp", "spo2") == "" {
+	if careTime(r) < o.Observed || r.Field("pulse", "systolic", "resp", "spo2") == "" {
 		return
 	}
-	o.Observed, o.Every = r.CareTime(), 0
+	o.Observed, o.Every = careTime(r), 0
 	if minutes, given := r.Number("repeat_min"); given && minutes >= 1 && minutes <= 7*24*60 {
 		o.Every = time.Duration(minutes) * time.Minute
 	}
 }
+
+// careTime is when a record's timer starts. A fast clock must not put off what is due.
+func careTime(r *record.Record) int64 { return r.NoLaterThanStamp(r.CareTime()) }
 
 // KindOf gives the kind of task that a record opens or closes.
 func KindOf(r *record.Record) string {
@@ -121,7 +124,7 @@ func newTask(r *record.Record, kind, text string, since int64, dueField string) 
 // afterOperation gives what a surgery note leaves to be done. Packs come out at the return to theatre, if that has a time.
 func afterOperation(r *record.Record) (left []Task) {
 	ended, _ := r.Moment("end")
-	since := min(cmp.Or(ended, r.Began()), r.CareTime())
+	since := min(cmp.Or(ended, r.Began()), careTime(r))
 	if n, isNumber := r.Number("packs_left"); n > 0 || !isNumber && r.Field("packs_left") != "" {
 		left = append(left, newTask(r, Packs, r.Field("packs_left"), since, "return_at"))
 	}

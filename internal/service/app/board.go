@@ -127,7 +127,7 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 // be another wristband's.
 func (l line) restsOnObservations() bool {
 	return l.Patient.Missing > 0 || len(l.Patient.Chains) > 1 ||
-		slices.ContainsFunc(l.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertOrder })
+		slices.ContainsFunc(l.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertOrder || a.Kind == record.AlertClock })
 }
 
 // ripen makes stale the lines that have waited long enough.
@@ -339,7 +339,7 @@ func (a *App) rowOf(s clinic.Summary, sharesBed bool) Row {
 		}
 	}
 	row.Alerts = []record.Alert{}
-	row.Brief = s.Doubted(a.doubtOfDoses(s.Chains))
+	row.Brief = a.drugsOnLine(s)
 	return row
 }
 

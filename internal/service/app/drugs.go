@@ -24,19 +24,25 @@ var (
 // doubtOfDoses says whether a colleague may have recorded a dose on a chart without this phone's knowing.
 func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 	engine := a.host.Status()
-	doubt := record.Doubt{Silences: a.silences(engine)}
-	unfolded := slices.ContainsFunc(chains, func(chain event.Entity) bool { return a.board.stale[chain] })
+	doubt := record.Doubt{Silences: a.silences(engine), Now: a.siteNow()}
 	gathering := func(chain event.Entity) bool {
 		standing, _ := a.judge(chain, engine)
 		return standing == rebuilding || standing == checking || a.files().Behind(chain)
 	}
 	if serving(engine) {
 		// The list of a server that was rebuilding says nothing of silences.
-		doubt.Rebuilding = a.assurance(engine).Term != engine.Term || slices.ContainsFunc(chains, gathering) || unfolded && a.behind.folding
+		doubt.Rebuilding = a.assurance(engine).Term != engine.Term || slices.ContainsFunc(chains, gathering)
 	} else {
 		doubt.Offline = !a.blindSpotOf(chains, engine).none()
 	}
 	return doubt
+}
+
+// drugsOnLine gives what a line of the board may say is due. One that waits to be folded may lack a dose that has just come.
+func (a *App) drugsOnLine(s clinic.Summary) drugs.Brief {
+	doubt := a.doubtOfDoses(s.Chains)
+	doubt.Rebuilding = doubt.Rebuilding || slices.ContainsFunc(s.Chains, func(chain event.Entity) bool { return a.board.stale[chain] })
+	return s.Doubted(doubt)
 }
 
 // silences is the last server's word on who may hold doses, less this phone and those that a hub has heard since.

@@ -47,7 +47,7 @@ func (a *App) due(q DueQuery) DueList {
 	list := DueList{Rows: []*DueRow{}, Counts: map[string]int{}}
 	horizon := a.siteNow() + lookAhead.Milliseconds()
 	for _, s := range a.wardBoard() {
-		s.Brief = s.Doubted(a.doubtOfDoses(s.Chains))
+		s.Brief = a.drugsOnLine(s)
 		for _, task := range a.tasksOf(s) {
 			if task.Due > horizon && (task.Kind == tasks.Dose || task.Kind == tasks.Observations) {
 				continue
@@ -77,10 +77,13 @@ func (a *App) due(q DueQuery) DueList {
 // last, so at those times a colleague may have taken them.
 func (a *App) tasksOf(s clinic.Summary) []tasks.Task {
 	engine := a.host.Status()
-	all := s.Tasks()
+	all, siteNow := s.Tasks(), a.siteNow()
 	for i := range all {
 		if all[i].Kind == tasks.Observations {
 			all[i].Unsure = !serving(engine) || a.rebuilding(engine)
+		}
+		if record.InFuture(all[i].Since, siteNow) {
+			all[i].Due, all[i].Unsure = siteNow, true
 		}
 	}
 	return all

@@ -28,8 +28,12 @@ func (a *App) clock(engine phone.Status) (c Clock) {
 	return c
 }
 
-// siteNow is the time by which doses fall due and blood expires, in Unix milliseconds.
+// siteNow is the time by which doses fall due and blood expires, in Unix milliseconds. If the phone's date has been reset,
+// it is that of the last sync, which the site has surely reached.
 func (a *App) siteNow() (ms int64) {
+	if engine := a.host.Status(); a.clock(engine).SetBack {
+		return engine.AsOf
+	}
 	a.host.Do(func(p *phone.Phone, now clock.Now) { ms = p.SiteTime(now) })
 	return ms
 }

@@ -1,0 +1,63 @@
+package clinic
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/tasks"
+)
+
+// mostMisdatedSets is how many sets of vital signs from wrong clocks are tried in other places, the last to be listed.
+const mostMisdatedSets = 8
+
+// worstOrder takes vital signs in order of care, and gives them in whichever order that wrong clocks allow has the highest
+// flag. It also gives the sets whose place decides the flag.
+func (p person) worstOrder(ordered record.History) (worst, deciding record.History) {
+	var doubtful record.History
+	for _, r := range ordered {
+		if r.TimeInDoubt() {
+			doubtful = append(doubtful, r)
+		}
+	}
+	if len(doubtful) == 0 {
+		return ordered, nil
+	}
+	table, who := earlywarning.TableOf(p.family.site.Scores), p.Details(p.stays)
+	level := func(vitals record.History) int {
+		return slices.Index([]earlywarning.Level{earlywarning.Medium, earlywarning.High}, table.Score(who, earlywarning.Latest(vitals)).Level)
+	}
+	points := func(vitals record.History) int { return table.Score(who, earlywarning.Latest(vitals)).Points }
+	worst = ordered
+	var moved record.History
+	for _, r := range slices.Backward(record.Tail(doubtful, mostMisdatedSets)) { // one cannot pass its phone's next
+		for _, other := range p.Knowledge.OtherOrders(worst, r) {
+			switch rise := level(other) - level(worst); {
+			case rise > 0 || rise == 0 && points(other) > points(worst): // two sets may add up to a flag
+				worst, moved = other, append(moved, r)
+			case rise < 0:
+				deciding = append(deciding, r)
+			}
+		}
+	}
+	if level(worst) == level(ordered) {
+		return ordered, deciding
+	}
+	return worst, append(deciding, moved...)
+}
+
+// raiseMisdated raises each record whose wrong clock could change a dose, the flag or a task of a patient in care.
+func (p person) raiseMisdated(in *record.Inbox, sum Summary, list *drugs.List) {
+	if sum.Discharged != "" || !slices.ContainsFunc(p.History, (*record.Record).TimeInDoubt) {
+		return
+	}
+	_, deciding := p.worstOrder(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals)))
+	deciding = append(deciding, list.Misdated()...)
+	for _, r := range p.History {
+		opens := func(t tasks.Task) bool { return t.Record == r.ID }
+		if r.TimeInDoubt() && (slices.Contains(deciding, r) || slices.ContainsFunc(sum.Open.Recorded, opens)) {
+			in.RaiseMisdated(r, Describe)
+		}
+	}
+}

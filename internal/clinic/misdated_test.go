@@ -1,0 +1,114 @@
+package clinic_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// misdate shifts the date of a story's last record, as a clock does that jumps in an outage.
+func misdate(s *clinictest.Story, by time.Duration) *event.Entry {
+	e := &s.Entries[len(s.Entries)-1]
+	e.Time += by.Milliseconds()
+	while := event.NoServer | event.ClockUnchecked
+	if by < 0 {
+		while |= event.ClockSetBack
+	}
+	e.Fields = e.Fields.WithCircumstances(while)
+	return e
+}
+
+// inOutage starts a story in which no phone sees another's records.
+func inOutage() *clinictest.Story {
+	s := clinictest.New()
+	s.Offline(1)
+	s.Offline(2)
+	s.Write(1, "P", "register", `{"age":"30","blood_group":"O+"}`)
+	return s
+}
+
+func alertsOfKind(p *clinic.Patient, kind string) int {
+	return len(slices.DeleteFunc(slices.Clone(p.Alerts), func(a record.Alert) bool { return a.Kind != kind }))
+}
+
+func TestADoseFromAClockThatWasSetBackLeavesItsOrderInDoubt(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		s := inOutage()
+		order := s.Write(1, "P", "drug_order", `{"drug":"morphine","every_h":4}`)
+		if named {
+			s.Write(2, "P", "drug_dose", `{"order":%q}`, order)
+		} else {
+			s.Write(2, "P", "drug_dose", `{"drug":"morphine"}`)
+		}
+		misdate(s, -9*time.Hour)
+		p := patient(t, s, "P")
+		equal(t, "due", p.Orders[0].DueState, drugs.DueUnknown)
+		equal(t, "alerts", alertsOfKind(p, "clock"), 1)
+
+		s.Now = s.Now.Add(4 * time.Hour)
+		s.Write(1, "P", "drug_dose", `{"order":%q}`, order)
+		p = patient(t, s, "P")
+		equal(t, "due after the next dose", p.Orders[0].DueState, drugs.DueYes)
+		equal(t, "alerts after the next dose", alertsOfKind(p, "clock"), 0)
+	}
+}
+
+func TestAWrongClockNeverHidesTheWorseVitalSigns(t *testing.T) {
+	const normal, failing = `{"pulse":80,"spo2":98,"systolic":120}`, `{"pulse":150,"spo2":80,"systolic":70}`
+	for _, by := range []time.Duration{-9 * time.Hour, 24 * time.Hour} {
+		for _, sets := range [][2]string{{normal, failing}, {failing, normal}, {normal, normal}} {
+			s := inOutage()
+			s.Write(1, "P", "vitals", sets[0])
+			s.Write(2, "P", "vitals", sets[1])
+			misdate(s, by)
+			p := patient(t, s, "P")
+			equal(t, "flagged", p.Flag != nil, sets[0] != sets[1])
+			equal(t, "alerted", alertsOfKind(p, "clock") == 1, sets[0] != sets[1])
+
+			s.Write(3, "P", "vitals", normal)
+			p = patient(t, s, "P")
+			equal(t, "after new readings", p.Flag == nil && alertsOfKind(p, "clock") == 0, true)
+		}
+	}
+}
+
+func TestVitalSignsNameTheUnstampedOnesThatTheyFollow(t *testing.T) {
+	s := inOutage()
+	seen := s.Write(1, "P", "vitals", `{"pulse":80}`)
+	s.Entries[1].Position, s.Entries[1].Stamped = event.Position{}, 0
+	basis, err := clinic.Site{Read: s.Read}.Basis(event.Write{Kind: "vitals", Entities: s.Entries[1].Entities, Body: []byte(`{"pulse":150}`)})
+	equal(t, "named", err == nil && slices.Contains(basis.Unstamped, seen), true)
+}
+
+func TestBloodThatHadExpiredByItsStampIsAHazardIfTheClockWasSetBack(t *testing.T) {
+	s := inOutage()
+	s.Write(1, "G1", "blood_receive", `{"group":"O+","product":"red cells","expires":"2026-02-26"}`)
+	s.Write(2, "P G1", "transfusion", `{}`)
+	misdate(s, -10*24*time.Hour)
+	equal(t, "hazards", alertsOfKind(patient(t, s, "P"), record.AlertUnfit), 1)
+}
+
+func TestAFastClockPutsOffNoDoseAndNoTourniquet(t *testing.T) {
+	s := inOutage()
+	order := s.Write(1, "P", "drug_order", `{"drug":"morphine","every_h":4}`)
+	s.Write(2, "P", "drug_dose", `{"order":%q}`, order)
+	dosed := misdate(s, 24*time.Hour).Stamped
+	s.Write(2, "P", "task", `{"task":"tourniquet"}`)
+	tied := misdate(s, 24*time.Hour).Stamped
+	p := patient(t, s, "P")
+	equal(t, "the dose", p.Orders[0].DueAt, (dosed+4*3600)*1000)
+	equal(t, "the tourniquet", p.Open.Recorded[0].Due, (tied+2*3600)*1000)
+	equal(t, "alerts", alertsOfKind(p, "clock"), 2)
+
+	for i := 2; i < 4; i++ {
+		s.Entries[i].Position, s.Entries[i].Stamped = event.Position{}, 0
+	}
+	brief := patient(t, s, "P").Doubted(record.Doubt{Now: s.Now.UnixMilli()})
+	equal(t, "with no stamp, it is asked about now", len(brief.DueUnknown) == 1 && brief.DueUnknown[0].At == s.Now.UnixMilli(), true)
+}
