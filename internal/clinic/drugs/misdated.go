@@ -13,7 +13,7 @@ func (l *List) Misdated() record.History { return l.misdated }
 // doubtMisdated finds those, and doubts their orders.
 func (l *List) doubtMisdated() {
 	for _, r := range l.chart.History.Of(record.KindOrder) {
-		if !r.TimeInDoubt() {
+		if !undated(r) {
 			continue
 		}
 		// A later dose says when the next is due, but not when the course ends.
@@ -22,7 +22,7 @@ func (l *List) doubtMisdated() {
 		}
 	}
 	for _, d := range l.doses {
-		if !d.record.TimeInDoubt() {
+		if !undated(d.record) {
 			continue
 		}
 		// Its date may be why it is under no order, or the wrong one.
@@ -33,6 +33,9 @@ func (l *List) doubtMisdated() {
 		}
 	}
 }
+
+// undated is TimeInDoubt, and is also true of a time of care with no stamp to say whether it had come when it was written.
+func undated(r *record.Record) bool { return r.TimeInDoubt() || r.Position.Seq == 0 && r.ClockJumped() }
 
 // dosedAfter reports whether an order's last dose surely came after a record whose time is in doubt.
 func (l *List) dosedAfter(o *order, r *record.Record) bool {

@@ -69,7 +69,9 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 		page.Lacks = phrase.Say("lacks.noRecord")
 		page.Complete = false
 	}
-	p.Doubt(a.doubtOfDoses(p.Chains))
+	if p.Doubt(a.doubtOfDoses(p.Chains)); page.Complete && p.AwaitsPhone() {
+		page.Lacks, page.Complete = phrase.Say("lacks.someUnheard"), false
+	}
 	p.Orders = slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.Current(a.siteNow()) })
 	p.Doses = nil
 	p.Transfusions = nil

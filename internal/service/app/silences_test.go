@@ -24,10 +24,10 @@ const inPocket = `{"visible":false}`
 
 // A radio is one phone's way to the server, which can be cut with no word to either side.
 type radio struct {
-	site *testSite
-	mu   sync.Mutex
-	off  bool
-	link transport.Link
+	site  *testSite
+	mu    sync.Mutex
+	off   bool
+	links []transport.Link
 }
 
 func (r *radio) dial(ctx context.Context, url string) (link transport.Link, err error) {
@@ -36,15 +36,20 @@ func (r *radio) dial(ctx context.Context, url string) (link transport.Link, err 
 	if r.off {
 		return nil, errors.New("out of reach")
 	}
-	r.link, err = r.site.dial(ctx, url)
-	return r.link, err
+	if link, err = r.site.dial(ctx, url); err == nil {
+		r.links = append(r.links, link)
+	}
+	return link, err
 }
 
 func (r *radio) setReach(inReach bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.off = !inReach; r.off && r.link != nil {
-		r.link.Close()
+	if r.off = !inReach; r.off {
+		for _, link := range r.links {
+			link.Close()
+		}
+		r.links = nil
 	}
 }
 
@@ -143,7 +148,7 @@ func TestAnotherWardsVanishedPhoneMattersOnlyIfItHadThePatient(t *testing.T) {
 				w.amal.write("P-1", "move", `"body":{"ward":"theatre"}`)
 				w.amal.write("P-1", "move", `"body":{"ward":"A"}`)
 			}
-			w.work(10 * time.Second)
+			useAll(10*time.Second, w.amal, w.bea, chen)
 			radio.setReach(false)
 			w.work(time.Minute)
 			w.wantEverywhere(want)
@@ -153,7 +158,7 @@ func TestAnotherWardsVanishedPhoneMattersOnlyIfItHadThePatient(t *testing.T) {
 
 func TestAfterAnOutageOfTheNetworkAloneEvenAPocketedPhoneMustBeHeard(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
-		w.hub.Leave()
+		w.do(func(s *server.Server) { must(0, s.WriteOffPhone("desk", true)) })
 		w.hub.Close()
 		chen := w.enrol("chen", "theatre")
 		amals, beas, chens := w.fitRadio(&w.amal), w.fitRadio(&w.bea), w.fitRadio(&chen)
@@ -179,7 +184,6 @@ func TestASecondOutageKeepsTheDoubtOfTheFirst(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
 		chen := w.enrol("chen", "theatre")
 		w.loseServer()
-		chen.write("P-1", "drug_dose", morphineDose)
 		chen.Close()
 		w.start()
 		w.work(time.Minute)
