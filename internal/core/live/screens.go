@@ -57,10 +57,8 @@ func (v *View) HasArrivals() bool { return len(v.screens.arrived) > 0 }
 // One may be given twice.
 func (v *View) TakeArrived() (writes []event.Event) {
 	for _, it := range v.screens.arrived {
-		e, _ := it.post.Event()                             // it was checked when it came
-		if _, trusted := v.cfg.KeyOf(e.ID.Phone); trusted { // its author may have been revoked since
-			writes = append(writes, e)
-		}
+		e, _ := it.post.Event() // it was checked when it came
+		writes = append(writes, e)
 	}
 	v.screens.arrived = nil
 	return writes
