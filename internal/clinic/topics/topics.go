@@ -51,7 +51,7 @@ func urgentVitals(patient event.Entity) post.Topic {
 	return post.NewTopic(post.Chart, "urgent vitals "+record.KeyOf(patient.Key))
 }
 
-func isUrgent(e *event.Event) bool { return gjson.GetBytes(e.Body, "urgent").Type == gjson.True }
+func isUrgent(e *event.Event) bool { return event.BodyField(e.Body, "urgent").Type == gjson.True }
 
 func doses(patient event.Entity) post.Topic {
 	return post.NewTopic(post.Chart, "doses "+record.KeyOf(patient.Key))

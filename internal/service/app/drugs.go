@@ -38,10 +38,11 @@ func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 	return doubt
 }
 
-// drugsOnLine gives what a line of the board may say is due. One that waits to be folded may lack a dose that has just come.
+// drugsOnLine gives what a line of the board may say is due. While the phone catches up, a line may lack a dose that its chart has.
 func (a *App) drugsOnLine(s clinic.Summary) drugs.Brief {
 	doubt := a.doubtOfDoses(s.Chains)
-	doubt.Rebuilding = doubt.Rebuilding || slices.ContainsFunc(s.Chains, func(chain event.Entity) bool { return a.board.stale[chain] })
+	unfolded := func(chain event.Entity) bool { return a.board.stale[chain] }
+	doubt.Rebuilding = doubt.Rebuilding || a.behind.folding && slices.ContainsFunc(s.Chains, unfolded)
 	return s.Doubted(doubt)
 }
 

@@ -97,7 +97,7 @@ func (a *App) filePosts() {
 	}
 	for _, e := range writes {
 		own := e.ID.Phone == self.Phone
-		if own && a.inOutbox(e.ID) || !a.files().FilePost(e, now(), ours) {
+		if own && a.inOutbox(e.ID) || a.shutOut(e.ID) || !a.files().FilePost(e, now(), ours) {
 			continue
 		}
 		if own {

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 )
 
@@ -92,5 +93,36 @@ func TestAPictureThatWasSavedAsTheServerDiedCastsNoDoubt(t *testing.T) {
 		w.reopen(&w.bea)
 		w.work(30 * time.Second)
 		w.bea.wantDue(drugs.DueYes)
+	})
+}
+
+func TestARevokedPhonesPostDoesNotReturnInTheNextOutage(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.hub.SetAwake(false)
+		w.amal.Close()
+		w.bea.Close()
+		time.Sleep(time.Second)
+		w.do(func(s *server.Server) { must(0, s.Revoke("amal")) })
+		w.stop()
+		w.hub.SetAwake(true)
+		w.reopen(&w.amal)
+		w.reopen(&w.bea)
+		w.amal.takeVitals(`"pulse":60`)
+		wantRecords := func(want int) {
+			t.Helper()
+			w.bea.chartOf("P-1")
+			w.bea.use(time.Minute, onScreen)
+			if got := w.bea.chartOf("P-1").Records; got != want {
+				t.Fatalf("the chart has %d records, want %d", got, want)
+			}
+		}
+		wantRecords(3)
+		w.amal.Close()
+		w.start()
+		wantRecords(2)
+		w.bea.chartOf("P-2")
+		w.stop()
+		w.bea.use(10*time.Second, onScreen)
+		wantRecords(2)
 	})
 }

@@ -58,7 +58,7 @@ func (s *testSite) fitRadio(a *offline) *radio {
 	a.Close()
 	r := &radio{site: s}
 	a.App = must(Open(Config{Store: a.records, Cache: a.cache, Dial: r.dial, Origin: "https://site.test"}))
-	s.t.Cleanup(a.App.Close)
+	s.t.Cleanup(a.Close)
 	a.use(10*time.Second, onScreen)
 	return r
 }

@@ -64,13 +64,18 @@ func (a *App) askStamped(self event.PhoneID) {
 	}
 }
 
+// shutOut reports whether a post counts only if a server has it, since its author has been revoked or it was rejected.
+func (a *App) shutOut(id event.ID) (out bool) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		author, _ := p.Roster().Member(id.Phone)
+		out = author.Revoked && !author.Retired && !author.Written.Has(id) || p.Roster().Rejected(id)
+	})
+	return out
+}
+
 func (a *App) dropSettled(self event.PhoneID) {
-	settled := func(id event.ID) (revoked bool) {
-		a.host.Do(func(p *phone.Phone, _ clock.Now) {
-			author, _ := p.Roster().Member(id.Phone)
-			revoked = author.Revoked && !author.Retired && !author.Written.Has(id) || p.Roster().Rejected(id)
-		})
-		return a.files().IsPost(id, self) && (revoked || a.stampedQuery.stamped.Has(id))
+	settled := func(id event.ID) bool {
+		return a.files().IsPost(id, self) && (a.shutOut(id) || a.stampedQuery.stamped.Has(id))
 	}
 	for _, chart := range a.stampedQuery.charts {
 		if !a.files().Behind(chart) {
