@@ -55,7 +55,7 @@ func newPhoneExportCommand() *cobra.Command {
 func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	tell(cmd, "%d events, of which %d had reached no server", report.Events, report.Unstamped)
 	if report.ForReview > 0 {
-		tell(cmd, "%d more were stamped by a revoked server; they come last, and the site that imports them holds them for review", report.ForReview)
+		tell(cmd, "%d more were stamped by a revoked server, or written by a phone that had lost the right; they come last, and the site that imports them holds them for review", report.ForReview)
 	}
 	for _, line := range report.Damage {
 		tell(cmd, "damaged: %s", line)

@@ -7,6 +7,7 @@
 **Cause.** Loading passed over the pieces that followed the damaged one, and nothing looked at them again.
 
 **Fix.** The roster keeps those pieces aside. After each piece that it merges, it adds any that the log now reaches, and checks their signatures as it would a stranger's.
+A phone's roster can then grow by more than its server sent. My first fix left those records on the phone until its next connection. It now passes them on: `TestAnActThatWasStrandedOnAPhoneReachesTheServer`.
 
 **Test.** `TestRecordsAfterADamagedPieceCountOnceItIsFetchedAgain`, which had been marked as expected to fail.
 

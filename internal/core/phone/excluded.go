@@ -20,7 +20,11 @@ const (
 )
 
 func (p *Phone) mergeRoster(pieces []roster.Piece) error {
+	before := p.roster.Vector()
 	err := p.roster.Merge(pieces)
+	if p.link != nil && p.roster.Torn() { // records that damage had stranded may count again, and the server may lack them
+		p.link.fromPeers = p.link.fromPeers.Union(p.roster.Vector().Minus(before).Minus(roster.RecordsOf(pieces)))
+	}
 	p.followKit()
 	p.withholdExcluded()
 	return err

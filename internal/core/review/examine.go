@@ -61,27 +61,32 @@ func (s *Salvager) GatherOwn() func() Gathered {
 // Gather returns a job that gives the runs which a client's answer has brought, or has completed the symbols of.
 func (s *Salvager) Gather(h *clients.Client, ask *Ask, answer wire.Message) func() Gathered {
 	runs := func() []run.Run { return nil }
-	given := 0
+	unanswered := ask
 	switch m := answer.(type) {
 	case *wire.Runs:
-		given = len(m.Runs)
+		if len(m.Runs) > 0 {
+			unanswered = nil
+		}
 		runs = func() []run.Run { return m.Runs }
 	case *wire.Symbols:
 		if ask.layer == nil {
 			break
 		}
-		given = len(m.Shares)
-		page := ask.spans[0].Page()
+		page, left := ask.spans[0].Page(), ask.spans
 		for _, sh := range m.Shares {
 			if sh.Valid() && page.Covers(sh.Block.Span) {
+				left = left.Minus(event.Spans{sh.Block.Span})
 				s.coded.add(h.Member.Phone, sh, sh.Proved(h.Member.Phone, roster.EverSealed{Roster: s.history.Roster}))
 			}
 		}
+		if unanswered = nil; len(left) > 0 {
+			unanswered = &Ask{spans: left, layer: ask.layer}
+		}
 		runs = s.coded.decoder(page)
 	}
-	if given == 0 {
+	if unanswered != nil {
 		x := s.held.Of(h)
-		x.unanswered = append(x.unanswered, ask)
+		x.unanswered = append(x.unanswered, unanswered)
 	}
 	s.examining = true
 	return func() Gathered { return Gathered{origin: origin{client: h, ask: ask}, runs: runs()} }

@@ -2,6 +2,7 @@ package review
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"lifeboat/internal/core/clients"
@@ -9,6 +10,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/storetest"
@@ -56,5 +58,29 @@ func TestAnExcludedRunIsSplitBetweenTheHistoryAndReview(t *testing.T) {
 	s.Finish(opened)
 	if held := h.Ledger.CountHeld(h.Extent); held != 6 || len(queue.IDs()) != 4 || s.Busy() {
 		t.Errorf("%d entries are in the history and %d in review; busy: %v", held, len(queue.IDs()), s.Busy())
+	}
+}
+
+func TestVoidSharesThatAnAnswerLeftOutAreAskedForAgain(t *testing.T) {
+	h := historytest.New(t, "ann")
+	entries := h.Stamp(10)
+	replace(t, h, 6)
+	table := clients.NewTable(h.Roster, false)
+	ann := table.Phone(h.Roster.Members()[0])
+	ann.Session = &clients.Session{Client: ann}
+	ann.Ready = true
+	given, leftOut := entries[7].Position.Span(), entries[9].Position.Span()
+	ann.Shares = share.Holdings{{Layer: share.Large, Count: 1, Spans: event.Spans{given, leftOut}}}
+	s := NewSalvager(h.History, table, OpenQueue(h.History, h.Store))
+
+	_, ask := s.Next()
+	answer := &wire.Symbols{Shares: []share.Share{{Block: share.Block{Span: given, Layer: share.Large}, Width: 1, Symbols: []byte{1}}}}
+	s.Finish(s.Open(s.Gather(ann, ask, answer)())())
+	if _, ask = s.Next(); ask != nil {
+		t.Fatal("the phone is asked again at once")
+	}
+	s.Due(askAgainEvery)
+	if _, ask = s.Next(); ask == nil || !slices.Equal(ask.spans, event.Spans{leftOut}) {
+		t.Errorf("later it is asked for %+v", ask)
 	}
 }

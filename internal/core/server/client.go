@@ -151,6 +151,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.writes.replicator.NoteBacklog(stamped, s.working)
 	if s.writes.outboxes.Declare(c, m, stamped, s.afterRebuild()) {
 		s.roll.NoteEmpty(c)
+		s.writes.receipts.HandedOver(c)
 	}
 	s.skipCarried(c)
 	s.shareRoster(c)

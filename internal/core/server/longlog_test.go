@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
@@ -63,5 +66,25 @@ func TestARecordThatNoMessageCouldCarryIsRefused(t *testing.T) {
 	before := s.server.Roster().Length()
 	if err := s.server.AddAddress("https://" + strings.Repeat("a", wire.MaxMessage)); err == nil || s.server.Roster().Length() != before {
 		t.Errorf("the answer is %v, and the roster gained %d records", err, s.server.Roster().Length()-before)
+	}
+}
+
+func TestAnActThatWasStrandedOnAPhoneReachesTheServer(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	check(t, s.server.Set("drugs", "first"))
+	s.syncAll()
+	keys := slices.Sorted(maps.Keys(s.stores[0].List()))
+	damaged := keys[slices.Index(keys, "tn")-1] // the roster's last piece, which its count follows
+	s.unplug(s.phones[1])
+	s.unplug(s.phones[2])
+	check(t, s.server.Set("drugs", "second"))
+	s.run(time.Second)
+	s.replaceFor(s.phones[1:]...)
+	s.run(3 * time.Second)
+	s.stores[0].Put(damaged, nil)
+	s.phones[0] = must(phone.Open(s.stores[0], phone.Config{Random: s.random}))
+	s.connect(s.phones[0])
+	if s.run(3 * time.Second); s.server.Roster().Setting("drugs") != "second" {
+		t.Errorf("the server has %q, and the phone %q", s.server.Roster().Setting("drugs"), s.phones[0].Roster().Setting("drugs"))
 	}
 }

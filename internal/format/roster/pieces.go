@@ -29,9 +29,11 @@ func (p Piece) Size() int { return pieceFields + sizeOf(p.Records) }
 // RecordsOf says which records some pieces have.
 func RecordsOf(pieces []Piece) (records Vector) {
 	for _, p := range pieces {
-		records = records.Union(Vector{{Term: p.Term, From: p.Skip + 1, To: p.Skip + uint32(len(p.Records))}})
+		if span := (event.Span{Term: p.Term, From: p.Skip + 1, To: p.Skip + uint32(len(p.Records))}); span.Valid() {
+			records = append(records, span)
+		}
 	}
-	return records
+	return event.SpansOf(records...)
 }
 
 func sizeOf(records [][]byte) (size int) {

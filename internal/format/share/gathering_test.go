@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/pack"
 )
 
@@ -140,6 +141,21 @@ func TestUnequalStartsOfManySharesAreFoundBeforeNoiseInASmallBlock(t *testing.T)
 	if _, err := g.Decode(); err != nil {
 		t.Errorf("260 symbols are right, and decoding gives: %v", err)
 	}
+}
+
+func TestUnequalStartsAreFoundBeforeNoiseInSharesWithNoChecksums(t *testing.T) {
+	coder, dice := NewCoder(pageOf(1, 5000), Rest), rand.New(rand.NewPCG(1, 2))
+	var g Gathering
+	for i, start := range []int{5, 110, 15, 60, 20, 25, 25} {
+		h := sharesOf(coder, 1+i, Half)[0]
+		h.Share = Share{Block: h.Share.Block, Width: h.Share.Width, Symbols: h.Share.Symbols}
+		for j := start * coder.Width(); j < len(h.Share.Symbols); j++ {
+			h.Share.Symbols[j] = byte(dice.Uint32())
+		}
+		g.Doubted = append(g.Doubted, h)
+	}
+	_, err := g.Decode()
+	knownbug.Expect(t, "R24", err == nil, "260 symbols are right, and decoding gives: %v", err)
 }
 
 func TestAnyEnoughUndamagedSymbolsDecode(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // addCarried adds, as further outboxes, the writes that the phones held for others. It believes them as a server would.
-// It returns the ids of those that are locked, since only the site's servers had the key.
+// It returns the ids of those that could not be unlocked.
 func (p *Pool) addCarried() (locked stretch.Ranges) {
 	digests := map[event.ID]event.Hash{}
 	for _, e := range slices.Concat(p.outboxes...) {
@@ -32,8 +32,9 @@ func (p *Pool) addCarried() (locked stretch.Ranges) {
 		for _, e := range chain.Events {
 			digest := stretch.Digest(&e)
 			switch known, met := digests[e.ID]; {
-			case met && known != digest, author.Revoked && !author.Written.Has(e.ID), p.roster.RoleForbids(e.ID), p.roster.Rejected(e.ID):
+			case met && known != digest:
 				p.report.Aside = append(p.report.Aside, e.ID)
+			case p.keepOut(e, author.Revoked && !author.Written.Has(e.ID)):
 			case !met:
 				digests[e.ID] = digest
 				byBoot[e.ID.OfBoot()] = append(byBoot[e.ID.OfBoot()], e)

@@ -60,3 +60,26 @@ func TestWhatAPhoneWroteAfterItsRevocationIsFlaggedInTheExport(t *testing.T) {
 		t.Errorf("lines that are flagged: %v", flagged)
 	}
 }
+
+func TestWritesThatAwaitReviewAreExportedForReviewUnlessTheyWereRejected(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal", "bea")
+	page := site.Stamp(site.Write(0, "stamped"))
+	awaiting, rejected := site.Write(1, "dose"), site.Write(1, "false")
+	site.Change(roster.Change{Role: &roster.RoleChange{Phone: awaiting.ID.Phone, Role: roster.RoleReader}})
+	site.Change(roster.Change{Reject: []event.ID{rejected.ID}})
+
+	var pool Pool
+	must(t, pool.Add(phoneOf(site, 1, []event.Event{awaiting, rejected}, page)))
+	history, err := pool.Merge()
+	var out bytes.Buffer
+	must(t, errors.Join(err, history.WriteLines(&out)))
+	var forReview []event.ID
+	for line, err := range Lines(&out) {
+		if must(t, err); line.ForReview {
+			forReview = append(forReview, line.ID)
+		}
+	}
+	if history.Events != 1 || !slices.Equal(forReview, []event.ID{awaiting.ID}) || !slices.Equal(history.Aside, []event.ID{rejected.ID}) {
+		t.Errorf("%+v, and for review: %v", history.Report, forReview)
+	}
+}

@@ -206,7 +206,7 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 	}
 	if line.ForReview {
 		err := s.ImportForReview(line.Event)
-		if err == nil {
+		if err == nil && !line.unstamped() {
 			s.HeldForReview().NoteVoid(line.Position, line.ID)
 		}
 		return err

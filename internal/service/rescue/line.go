@@ -67,7 +67,7 @@ type Line struct {
 	event.Event
 	Position event.Position
 	Stamped  int64 // in Unix seconds; zero if no server stamped it, or the export does not say
-	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
+	// ForReview is set if a revoked server stamped it, or its phone had no right to write it. The new site keeps it out of the history too.
 	ForReview bool
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
 	Flagged bool

@@ -69,6 +69,9 @@ func (p *Pool) Merge() (*History, error) {
 	h.forked = l.Order().Forked(h.showsBeginnings)
 	h.Events = h.view.Events()
 	h.Locked = notHeld(l, locked)
+	for i, e := range p.forReview {
+		doubtful = append(doubtful, event.Entry{Event: e, Position: event.Position{Term: unsent, Seq: uint32(p.report.Unstamped + 1 + i)}})
+	}
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
 	return h, nil

@@ -39,7 +39,9 @@ func merge(t *testing.T, phones ...bundle.Bundle) (report Report, export, notes 
 	for line, err := range Lines(&out) {
 		var body struct{ Text string }
 		must(t, errors.Join(err, json.Unmarshal(line.Body, &body)))
-		notes += body.Text
+		if !line.ForReview {
+			notes += body.Text
+		}
 	}
 	if len(notes) != history.Events {
 		t.Errorf("wrote %q, and counted %d", notes, history.Events)
@@ -79,7 +81,7 @@ func TestMergeSaysWhatItLacksAndRefuses(t *testing.T) {
 	thief := phoneOf(site, 1, []event.Event{site.Write(1, "x")}, held)
 	site.Change(roster.Change{Revoke: thief.Self.Phone})
 	report, _, notes := merge(t, thief, phoneOf(site, 0, nil, named, forged))
-	if notes != "d" || report.Missing.Len() != 3 || len(report.Aside) != 1 || len(report.Damage) != 1 {
+	if notes != "d" || report.Missing.Len() != 3 || report.ForReview != 1 || len(report.Aside) != 0 || len(report.Damage) != 1 {
 		t.Errorf("got %q and %+v", notes, report)
 	}
 

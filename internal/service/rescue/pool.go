@@ -32,6 +32,7 @@ type Pool struct {
 	encrypted event.Spans // the positions of the runs that could not be decrypted
 	outboxes  [][]event.Event
 	carried   []stretch.Stretch
+	forReview []event.Event          // that no server stamped
 	read      map[event.PhoneID]bool // by line
 	report    Report
 }
@@ -40,16 +41,16 @@ type Pool struct {
 type Report struct {
 	Events    int
 	Unstamped int         // of those, how many no server is known to have stamped
-	ForReview int         // besides those, how many a server's revocation keeps out of the history
+	ForReview int         // besides those, how many are kept out of the history until an operator accepts them
 	Missing   event.Spans // known to have been stamped, and on none of these phones
-	// Locked names the writes of absent phones that these have carried for over a day, and that only the old site's servers can read.
+	// Locked names the writes of absent phones that these carry, and that could not be unlocked.
 	Locked stretch.Ranges
 	// Encrypted counts the runs on holders' phones that could not be decrypted.
 	Encrypted int
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
-	Aside      []event.ID // left out: refused by a server, or waiting on a revoked phone
+	Aside      []event.ID // left out: refused by a server, rejected by an operator, or at odds with another copy
 	Damage     []string
 }
 
@@ -108,26 +109,24 @@ func (p *Pool) applyRoster() {
 		}
 	}
 	for i, outbox := range p.outboxes {
-		if len(outbox) == 0 {
-			continue
-		}
-		if m, _ := p.roster.Member(outbox[0].ID.Phone); m.Revoked {
-			for _, e := range outbox {
-				p.report.Aside = append(p.report.Aside, e.ID)
-			}
-			p.outboxes[i] = nil
-		}
-		p.outboxes[i] = slices.DeleteFunc(p.outboxes[i], func(e event.Event) bool {
-			forbidden := p.roster.RoleForbids(e.ID) || p.roster.Rejected(e.ID)
-			if forbidden {
-				p.report.Aside = append(p.report.Aside, e.ID)
-			}
-			return forbidden
-		})
+		p.outboxes[i] = slices.DeleteFunc(outbox, func(e event.Event) bool { return p.keepOut(e, p.roster.Author(e.ID.Phone).Revoked) })
 	}
 	for _, m := range p.roster.Members() {
 		if !p.read[m.Line] && !m.Revoked && !m.WrittenOff {
 			p.report.Unread = append(p.report.Unread, m.Name)
 		}
 	}
+}
+
+// keepOut reports whether a write that no server stamped stays out of the history. It is then for review, unless it has been rejected.
+func (p *Pool) keepOut(e event.Event, revoked bool) bool {
+	switch {
+	case p.roster.Rejected(e.ID):
+		p.report.Aside = append(p.report.Aside, e.ID)
+	case revoked || p.roster.RoleForbids(e.ID):
+		p.forReview = append(p.forReview, e)
+	default:
+		return false
+	}
+	return true
 }

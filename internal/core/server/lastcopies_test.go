@@ -1,0 +1,45 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/harness/knownbug"
+)
+
+func TestASnapshotThatOnlyAnAbsentPhoneHasOutlastsItsSignersRevocation(t *testing.T) {
+	s, disks := withoutItsSecondPage(t)
+	absent, present := s.phones[0], s.phones[1:]
+	for i := range present {
+		directory.Open(disks[i+1]).Fit(0, 0)
+		present[i] = must(phone.Open(disks[i+1], phone.Config{Random: s.random}))
+	}
+	s.connect(present...)
+	s.run(10 * time.Second)
+	s.pass(time.Hour)
+	dead, _ := s.server.Roster().ServerOf(s.server.Roster().Vector()[0].Term)
+	check(t, s.server.RevokeServer(s.root, dead))
+	s.connect(absent)
+	s.run(10 * time.Second)
+	s.writeOffGaps()
+	n := allergies(must(s.server.EarlyChart(longStay, nil)())) + len(s.server.ForReview())
+	knownbug.Expect(t, "Q1b", n == longPages, "%d of %d allergies are in the chart or held for review", n, longPages)
+}
+
+func TestSharesThatAClosingServerTookOutliveIt(t *testing.T) {
+	s := codedBehindARevocation(t, 0)
+	first, late := s.phones[0], s.phones[1]
+	s.connect(first)
+	s.run(2 * time.Second)
+	s.pass(time.Hour)
+	s.closeMission(s.archive())
+	s.expectErased(first)
+	s.replaceFor(s.phones[6])
+	s.run(5 * time.Second)
+	s.connect(late)
+	s.run(5 * time.Second)
+	n := len(s.server.ForReview())
+	knownbug.Expect(t, "R36", n == 3*sharesPage, "%d of %d events reach review", n, 3*sharesPage)
+}
