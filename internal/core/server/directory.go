@@ -52,10 +52,12 @@ func (s *Server) directoryKeys() directory.Keys {
 }
 
 // directoryKey is that of the kit in force, since a replacement is made with that one while a change of kit is unfinished.
-func (s *Server) directoryKey() directory.Key {
-	keys := s.directoryKeys()
+func (s *Server) directoryKey() directory.Key { return ofKitInForce(s, s.directoryKeys()) }
+
+// ofKitInForce picks from a list that begins with the server's own kit, and goes back from that.
+func ofKitInForce[T any](s *Server, byKit []T) T {
 	ahead := s.cfg.Identity.Cert.Lineage.Changes() - s.roster.Kit().Changes()
-	return keys[min(max(ahead, 0), len(keys)-1)]
+	return byKit[min(max(ahead, 0), len(byKit)-1)]
 }
 
 // A directoryAsk is what an AskDirectory is for. One of each can be under way.

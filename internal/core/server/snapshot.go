@@ -12,7 +12,9 @@ func (s *Server) Snapshot() *Snapshot {
 	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.rebuild.review.Intruded())
 	snapshot.GuideBy(s.guide(), s.directory.trove.Names())
 	snapshot.SignAs(s.cfg.Identity)
-	snapshot.KeepNoteKeys(s.roster.NoteKeys(), s.cfg.Dealer)
+	if dealers := s.cfg.Dealer.WithEarlier(); len(dealers) > 0 {
+		snapshot.KeepNoteKeys(s.roster.NoteKeys(), ofKitInForce(s, dealers))
+	}
 	return snapshot
 }
 
