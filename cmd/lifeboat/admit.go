@@ -48,8 +48,8 @@ func newAdmitCommand() *cobra.Command {
 func printAdmitted(w io.Writer, a control.Admitted, request control.AdmitRequest) error {
 	t := newTable(w)
 	t.row("%s, wristband %s.", a.Cover.Name, a.Patient)
-	if a.Patient != a.Cover.Wristband {
-		t.row("Somebody else has wristband %s here. Give this patient a new one, %s, or merge the two charts if they are one person.", a.Cover.Wristband, a.Patient)
+	if a.Notice != "" {
+		t.row("%s", a.Notice)
 	}
 	t.row("%s.", a.Text)
 	for _, order := range a.Offers {

@@ -1,7 +1,12 @@
 package clinic
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/phrase"
 )
@@ -46,26 +51,58 @@ func describeLetter(r *record.Record) phrase.Phrase {
 // endedBySender raises what still stands here, though a later referral says that its sender has stopped or corrected it.
 // The patient is now in this site's care, so its own staff decide.
 func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
-	endings := map[string]*record.Record{}
+	changedBySender(in, h)
+	endings, withdrawals, stops := map[string]*record.Record{}, map[string]*record.Record{}, map[string]*record.Record{}
 	for _, r := range h.Of(record.KindReferred) {
-		if original := r.Field(record.FieldEnds); original != "" {
-			endings[original] = r
+		ended := r.Field(record.FieldEnds)
+		if ended == "" {
+			continue
+		}
+		endings[ended], stops[r.Field(record.FieldCourse)] = r, r
+		if r.Field("kind") == record.KindCorrection {
+			if record.SiteOf(ended) != record.SiteOf(r.Origin()) { // one of this site's own, whose facts are all in one record
+				ended = record.Original(ended)
+			}
+			withdrawals[ended] = r
 		}
 	}
 	if len(endings) == 0 {
 		return
 	}
 	raise := func(r, ending *record.Record) {
-		if ending != nil && ending != r && r.Stands() {
+		if ending != nil && r.Stands() {
 			in.Raise(record.AlertReferral, phrase.Say("alert.endedBySender"), record.History{r, ending}, Describe)
 		}
 	}
 	for _, r := range h {
-		if ending := endings[record.Original(r.Origin())]; ending != nil && ending.Field("kind") == record.KindCorrection {
-			raise(r, ending)
+		// A file's details are not withdrawn with the registration that began the sender's stay: later files change them.
+		changeable := strings.Contains(r.Origin(), "/arrival@") || strings.Contains(r.Origin(), "/arrival/")
+		if !changeable && (r.Kind != record.KindReferred || r.Field("kind") != record.KindCorrection) {
+			raise(r, cmp.Or(withdrawals[record.Original(r.Origin())], withdrawals[r.Identity()]))
 		}
 	}
 	for _, order := range list.OpenOrders() {
-		raise(order, endings[order.Field("continues")])
+		ending := endings[order.Field("continues")]
+		if stop := cmp.Or(stops[order.Course()], withdrawals[order.Field(record.FieldCourse)]); ending == nil && stop != nil && !order.GoesBy(stop) {
+			ending = stop
+		}
+		raise(order, ending)
+	}
+}
+
+// changedBySender raises the details that a later referral has replaced, until somebody who has seen that records each again.
+func changedBySender(in *record.Inbox, h record.History) {
+	registrations := h.Of(record.KindRegister)
+	for i, r := range registrations {
+		replaced, settled := r.Get(record.FieldReplaced), true
+		for name := range replaced.Map() {
+			settled = settled && slices.ContainsFunc(record.Head(registrations[i+1:], record.LeastReach), func(later *record.Record) bool {
+				return later.Origin() == "" && later.GoesBy(r) && (later.Field(name) != "" || later.Clears(name))
+			})
+		}
+		if !settled {
+			before := identity.Particulars(record.Draft(record.KindRegister, []byte(replaced.Raw)))
+			in.Raise(record.AlertReferral, phrase.Label("alert.changedBySender", before), record.History{r}, Describe)
+		}
 	}
 }

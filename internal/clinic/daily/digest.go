@@ -97,6 +97,9 @@ func (p *Patient) addStay(c clinic.Case, stay *stays.Stay) {
 		}
 	} else if arrival != nil {
 		p.doubt(arrival, unregistered)
+		if stay.Arrival.Origin() != "" {
+			return
+		}
 	}
 	p.addDoubts(stay)
 	p.addTicks(ticks)

@@ -70,6 +70,10 @@ func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*ord
 	if d.named || d.name.key == "" {
 		return nil
 	}
+	if o := l.continuing(d); o != nil {
+		d.order, d.Order = o, o.ID
+		return nil
+	}
 	if _, known := similar[d.name]; !known {
 		similar[d.name] = l.ordersLike(d.name)
 	}
@@ -132,7 +136,7 @@ func (l *List) fitOf(d *dose, o *order) fit {
 	outsidePeriod := o.StartsAt > d.At+max(o.interval()/2, onTime) || o.EndsAt != 0 && o.EndsAt <= d.At
 	otherManner := d.Rate != "" && o.Rate == "" || d.Rate == "" && o.Shape == Infusion // one is a bolus, and the other is not
 	switch {
-	case route == differ:
+	case route == differ || d.ofAnotherCourse(o):
 		return noFit
 	case route == mayAgree || tooEarly || outsidePeriod || d.name.key != o.drugKey || otherManner:
 		return nearFit

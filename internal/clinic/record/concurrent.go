@@ -86,6 +86,9 @@ func (k Knowledge) linksOf(r *Record) *Links {
 
 // Held goes by edges and positions alone. What the author did not name is taken as unseen, however old it is.
 func (r *Record) Held(earlier *Record) bool {
+	if held, applies := r.heldElsewhere(earlier); applies {
+		return held
+	}
 	switch {
 	case r.ID.Phone != earlier.ID.Phone:
 	case r.ByOutsider(): // outside systems are all one author

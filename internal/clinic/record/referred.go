@@ -1,21 +1,63 @@
 package record
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/model/event"
 )
 
-// The fields of a record that a referral brought from another site.
+// The fields of a record that a referral brought from another site. Such a record is called a copy.
+// A field that names a record gives its Identity.
 const (
 	FieldOrigin     = "referred_record" // names the original, in the same way at every site
 	FieldOriginSite = "referred_from"
-	FieldEnds       = "ends" // names the original that the sender has stopped, closed or corrected by this record
+	FieldEnds       = "ends"              // names what the sender has stopped, closed or corrected by this record
+	FieldSaw        = "referred_saw"      // names the records of its kind that the original's author had seen
+	FieldCourse     = "referred_order"    // names the Course that an order, a dose or a stop is part of
+	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
+	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
 )
 
 // Origin names the record at another site that this one is a copy of. It is empty for the site's own records.
 func (r *Record) Origin() string { return r.Field(FieldOrigin) }
+
+// MayBeCopy is true of every copy, and is quicker than reading its Origin.
+func MayBeCopy(e *event.Entry) bool { return bytes.Contains(e.Body, []byte(FieldOrigin)) }
+
+// Original gives the record that an origin names. One record can bring several facts, whose origins differ by a suffix.
+func Original(origin string) string {
+	if suffix := strings.IndexAny(origin, "/@"); suffix >= 0 {
+		return origin[:suffix]
+	}
+	return origin
+}
+
+// SiteOf gives the part of an origin that names a site.
+func SiteOf(origin string) string {
+	site, _, _ := strings.Cut(origin, ":")
+	return site
+}
+
+// Identity is the id of one of the site's own records, and the origin of a copy without what tells its restatements apart.
+// A copied registration keeps all of its origin, since it stands for the details of one file, and not for one record.
+func (r *Record) Identity() string {
+	origin := r.Origin()
+	if origin == "" {
+		return r.ID.String()
+	}
+	if r.Kind != KindRegister {
+		origin, _, _ = strings.Cut(origin, "@")
+	}
+	return origin
+}
+
+// Course names the first of the orders that continue each other from site to site.
+func (r *Record) Course() string { return cmp.Or(r.Field(FieldCourse, "continues"), r.ID.String()) }
 
 // Referred gives the other site's record that one of KindReferred holds, and is nil for any other.
 func (r *Record) Referred() *Record {
@@ -30,25 +72,51 @@ func (r *Record) Referred() *Record {
 	return inner
 }
 
-// markRepeats marks each copy of an original but the first. Two phones with no server can both take in one referral.
+// heldElsewhere is Held for a copy that could replace or repeat an earlier record. What counts is what its author had seen
+// at the other site, and not what was on the chart of whoever took the file in.
+func (r *Record) heldElsewhere(earlier *Record) (held, applies bool) {
+	if r.Kind != earlier.Kind || r.Kind != KindTriage && r.Kind != KindDose && r.Kind != KindRegister || r.Origin() == "" {
+		return false, false
+	}
+	return SiteOf(r.Origin()) == SiteOf(earlier.Origin()) || r.SawElsewhere(earlier.Identity()), true
+}
+
+// SawElsewhere reports whether a copy says that its author had seen the record with an identity.
+func (r *Record) SawElsewhere(identity string) bool {
+	return slices.ContainsFunc(r.Get(FieldSaw).Array(), func(seen gjson.Result) bool { return seen.Str == identity })
+}
+
+// markRepeats marks each copy of an original but the first, since two phones with no server can both take in one referral.
+// It also marks a copy that has come home to its original.
 func (h History) markRepeats(struck map[event.ID]bool) {
 	if !slices.ContainsFunc(h, func(r *Record) bool { return r.Kind == KindReferralReceived }) {
 		return
 	}
-	met := map[string]bool{}
+	byID := make(map[event.ID]*Record, len(h))
 	for _, r := range h {
-		if origin := r.Origin(); origin != "" && met[origin] {
-			struck[r.ID] = true
-		} else {
-			met[origin] = true
+		byID[r.ID] = r
+	}
+	met := map[[2]string]bool{}
+	for _, r := range h {
+		if origin := r.Origin(); origin != "" {
+			if met[[2]string{origin, r.Kind}] || r.repeats(byID[idIn(origin)]) {
+				struck[r.ID] = true
+			}
+			met[[2]string{origin, r.Kind}] = true
 		}
 	}
 }
 
-// Original gives the record that an origin names. One record can bring several facts, whose origins differ by a suffix.
-func Original(origin string) string {
-	if suffix := strings.IndexAny(origin, "/@"); suffix >= 0 {
-		return origin[:suffix]
+// idIn gives the id that an original has at its own site. It is zero if the origin has a suffix.
+func idIn(origin string) (id event.ID) {
+	if _, text, _ := strings.Cut(origin, ":"); origin != Original(origin) || id.UnmarshalText([]byte(text)) != nil {
+		return event.ID{}
 	}
-	return origin
+	return id
+}
+
+// repeats reports whether a copy says again what its original does. A triage or a task may, in a later stay.
+func (r *Record) repeats(original *Record) bool {
+	return original != nil && original.Origin() == "" && original.Kind == r.Kind && r.Kind != KindTriage && r.Kind != KindTask &&
+		(r.At() == original.At() || r.At() == original.CareTime())
 }

@@ -1571,7 +1571,8 @@ components:
         cover: { $ref: "#/components/schemas/ReferralCover" }
         text: { type: string, description: The cover in words. }
         offers: { type: array, description: Its orders in words. None is open until staff continue it., items: { type: string } }
-        patient: { type: string, description: "The wristband here, which is new if somebody else has the sender's." }
+        patient: { type: string, description: "The wristband here, which is another if the patient has a chart here already, or somebody else has or may have the sender's." }
+        notice: { type: string, description: "What staff must be told: why the wristband differs, or that a newer file is here." }
         records: { type: integer }
         new: { type: integer, description: How many of the records this site did not have. }
         unsafe: { type: integer }

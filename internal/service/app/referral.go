@@ -3,6 +3,7 @@ package app
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -49,11 +50,20 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 	if err != nil {
 		return referral.Intake{}, err
 	}
-	for _, key := range contents.Wristbands() {
-		c.files().Follow(patient(key), now())
-		c.consult(patient(key))
+	engine, site := c.host.Status(), c.site()
+	answered, read := map[event.Entity]bool{}, site.Read
+	site.Read = func(entity event.Entity) ([]event.Entry, error) {
+		if _, asked := answered[entity]; !asked && record.TypeOf(entity) == record.PatientType {
+			c.files().Follow(entity, now())
+			answered[entity] = c.consult(entity)
+		}
+		return read(entity)
 	}
-	return referral.Plan(c.site(), c.host.Status().Site, contents)
+	knows := func(wristband string) bool {
+		standing, named := c.judge(patient(wristband), engine)
+		return answered[patient(wristband)] && named && standing == whole && !c.partial(patient(wristband), named)
+	}
+	return referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows}, contents)
 }
 
 // admit takes a referral into this phone's ward, and gives the patient's wristband once it is all on the disk.

@@ -102,11 +102,23 @@ type judgedSite struct {
 	kin        *cases.Kin
 	closed     bool
 	incomplete bool // some patient's chart that was read may lack records
+	// known has the wristbands that were read, and of which no safe record and none that awaits review can be missing.
+	known map[string]bool
 }
 
 func judgeSite(ctx context.Context, backend cases.Backend) (*judgedSite, error) {
-	j := &judgedSite{}
-	err := backend.Do(ctx, func(s *server.Server) { j.view, j.closed = cases.ViewOf(s), s.Roster().Closed() })
+	j := &judgedSite{known: map[string]bool{}}
+	awaitsReview := map[string]bool{}
+	err := backend.Do(ctx, func(s *server.Server) {
+		j.view, j.closed = cases.ViewOf(s), s.Roster().Closed()
+		for _, e := range s.ForReview() {
+			for _, entity := range e.Entities {
+				if record.TypeOf(entity) == record.PatientType {
+					awaitsReview[record.KeyOf(entity.Key)] = true
+				}
+			}
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -118,11 +130,21 @@ func judgeSite(ctx context.Context, backend cases.Backend) (*judgedSite, error) 
 			return nil, err
 		}
 		chart, err := load()
-		whole := chart.Standing.State == server.Whole && !chart.Standing.Stale && !chart.MayLack
-		j.incomplete = j.incomplete || !whole && record.TypeOf(entity) == record.PatientType
+		if record.TypeOf(entity) == record.PatientType {
+			j.weigh(entity.Key, chart, awaitsReview[record.KeyOf(entity.Key)])
+		}
 		return chart.Entries, errors.Join(err, j.kin.Err)
 	}
 	return j, nil
+}
+
+// weigh notes what a patient's chart may lack.
+func (j *judgedSite) weigh(key string, chart server.Chart, awaitsReview bool) {
+	const copies = 3 // of a safe record, so fewer unheard phones cannot hide one
+	st := chart.Standing
+	doubted := st.Stale || chart.MayLack || awaitsReview
+	j.incomplete = j.incomplete || doubted || st.State != server.Whole
+	j.known[key] = !doubted && (st.State == server.Whole || !st.Unsettled() && len(st.Unheard) < copies)
 }
 
 // Refer makes a patient's referral, signed by the server. An ambulance does not wait for a rebuild, so neither does
@@ -182,7 +204,8 @@ func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (ad
 		return admitted, patientlist.ErrRebuilding
 	}
 	_, siteKey, _ := site.view.Signer()
-	admitted.Intake, err = referral.Plan(site.Site, siteKey, contents)
+	knows := func(wristband string) bool { return site.known[wristband] }
+	admitted.Intake, err = referral.Plan(referral.Receiver{Site: site.Site, Key: siteKey, Knows: knows}, contents)
 	english.Fill(&admitted)
 	if err != nil || request.DryRun {
 		return admitted, badIfRefused(err)

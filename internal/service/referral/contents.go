@@ -1,17 +1,15 @@
 package referral
 
 import (
-	"cmp"
-	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"maps"
+	"slices"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
-	"lifeboat/internal/model/trust"
 )
 
 // The reasons why a referral may not be complete.
@@ -59,6 +57,10 @@ type Contents struct {
 	Current []Line `json:"current"`
 	// History has every other record, which the receiver only reads.
 	History []Line `json:"history"`
+	// Merged has all the patient's wristbands at the sender.
+	Merged []string `json:"merged,omitempty"`
+	// ChartLength is how many records the sender's chart had.
+	ChartLength int `json:"chart_length,omitempty"`
 }
 
 // A Line is one record, as it travels.
@@ -73,16 +75,17 @@ type Line struct {
 	Body   json.RawMessage `json:"body"`
 	// Ends is the Origin of the task that the record closes, the order that it stops, or the record that it corrects.
 	Ends string `json:"ends,omitempty"`
+	// Course is the Origin of the first order of those that an order, a dose or a stop belongs with.
+	Course string `json:"course,omitempty"`
+	// Saw has the Origins of the last registrations, triages or doses that the author of one had seen.
+	Saw []string `json:"saw,omitempty"`
 }
 
-// originOf gives the Origin of one of a site's records.
-func originOf(site trust.Key, r *record.Record) string {
-	return cmp.Or(r.Origin(), ownOrigin(site, r.ID))
-}
+func (c Contents) lines() []Line { return slices.Concat([]Line{c.Arrival}, c.Current, c.History) }
 
-func ownOrigin(site trust.Key, id event.ID) string {
-	return hex.EncodeToString(site[:8]) + ":" + id.String()
-}
+func (c Contents) sender() siteID { return siteID(record.SiteOf(c.Arrival.Origin)) }
+
+func (c Contents) coverOrigin() string { return fmt.Sprintf("%s/%d", c.Arrival.Origin, c.Cover.Made) }
 
 type fields = map[string]any
 
@@ -101,5 +104,7 @@ func (c Cover) Says() phrase.Phrase {
 
 // OrderInWords puts one of a cover's Orders in words.
 func (l Line) OrderInWords() phrase.Phrase {
-	return drugs.ReadOrder(record.Draft(record.KindOrder, l.Body)).Summary()
+	r := record.Draft(record.KindOrder, l.Body)
+	state := phrase.Join(phrase.Colon, phrase.Label("referral.state", r.Field("state")), r.Field("reason"))
+	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(state))
 }

@@ -2,9 +2,8 @@ package referral
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
-	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
@@ -20,6 +19,9 @@ import (
 // largestLine is the longest body that travels, in bytes. A longer one is a scan or the like.
 const largestLine = 256 << 10
 
+// mostSeen is how many records a line names as seen by its author. To leave one out can only raise a needless alert.
+const mostSeen = 32
+
 // Gather makes a referral of a chart. The cover says who is sending it, and what they know that the chart lacks.
 // Whatever its letter leaves out is taken from the last referral that was recorded in this stay.
 func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover) (Contents, error) {
@@ -29,26 +31,28 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	if p.Discharged == stays.OutcomeDied {
 		return Contents{}, phrase.Error("referral.died")
 	}
-	g := gatherer{site: site, siteKey: siteKey, patient: p, own: map[event.ID]*record.Record{}, current: map[event.ID]bool{}}
-	g.Cover = cover
+	g := gatherer{site: site, id: idOf(siteKey), patient: p, own: map[event.ID]*record.Record{}, current: map[event.ID]bool{}}
+	g.Cover, g.Merged, g.ChartLength, g.knowledge = cover, p.Keys, p.Records, record.NewKnowledge(p.Timeline)
 	g.Cover.Wristband, g.Cover.Name = cmp.Or(p.MergedInto, p.Key), cmp.Or(p.Name, p.Alias)
 	records := g.ownRecords()
 	heldBack := func(r *record.Record) bool { return g.doubted[r.ID] }
 	if len(p.Rivals) > 0 || slices.ContainsFunc(record.History(p.Timeline).Of(record.KindRegister), heldBack) {
 		return Contents{}, phrase.Error("referral.sharedWristband", "wristband", p.Key)
 	}
+	table, err := drugs.ParseTable(site.Drugs, site.DrugClasses)
+	if err != nil {
+		return Contents{}, err
+	}
 	g.addLetter()
 	g.addArrival()
 	g.addAllergies(records)
 	g.addTriageAndTasks()
-	g.addDoses()
+	g.addDoses(table)
 	g.addOrders()
-	for _, r := range g.ofThisStay() {
-		if isMeasurement(r) {
-			g.Current, g.current[r.ID] = append(g.Current, g.line(r)), true
-		}
+	g.addMeasurements()
+	if err := g.addWithdrawals(); err != nil {
+		return Contents{}, err
 	}
-	g.addWithdrawals()
 	for _, r := range records {
 		if !g.current[r.ID] {
 			g.History = append(g.History, g.historyLine(r))
@@ -61,12 +65,13 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 
 type gatherer struct {
 	Contents
-	site    clinic.Site
-	siteKey trust.Key
-	patient *clinic.Patient
-	own     map[event.ID]*record.Record // the records that may travel
-	doubted map[event.ID]bool           // those that may be another patient's
-	current map[event.ID]bool           // those that are in Current, and so not in History
+	site      clinic.Site
+	id        siteID
+	knowledge record.Knowledge
+	patient   *clinic.Patient
+	own       map[event.ID]*record.Record // the records that may travel
+	doubted   map[event.ID]bool           // those that may be another patient's
+	current   map[event.ID]bool           // those that are in Current, and so not in History
 }
 
 // ownRecords gives the records of care that stand, and are surely this patient's alone. Merges, splits, corrections and
@@ -143,15 +148,20 @@ func (g *gatherer) addLetter() {
 
 func (g *gatherer) addArrival() {
 	p := g.patient
-	g.Arrival = Line{Origin: ownOrigin(g.siteKey, p.Stay) + "/arrival", Kind: record.KindRegister, Body: bodyOf(fields{
-		"name": p.Name, "alias": p.Alias, "sex": p.Sex, "age": p.Age, "born": p.Born, "blood_group": p.BloodGroup, "complaint": p.Complaint,
-	})}
+	g.Arrival = Line{Origin: g.id.origin(p.Stay) + arrivalSuffix, Kind: record.KindRegister, Body: bodyOf(detailsOf(p.Identity))}
+	for _, r := range g.ofKind(record.KindRegister) {
+		g.Arrival.Saw = append(g.Arrival.Saw, cmp.Or(r.Origin(), g.id.origin(r.ID)))
+	}
 }
 
 // line gives a record as it was written.
 func (g *gatherer) line(r *record.Record) Line {
 	by := cmp.Or(r.Field("by"), record.Site(g.site).AuthorOf(r.ID))
-	return Line{Origin: originOf(g.siteKey, r), Kind: r.Kind, At: r.At(), By: by, Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body}
+	origin := g.id.abroad(r.Identity())
+	if ofFile(r.Origin()) {
+		origin = r.Origin()
+	}
+	return Line{Origin: origin, Kind: r.Kind, At: r.At(), By: by, Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body}
 }
 
 // historyLine is line, but passes on a record that an earlier referral brought as that referral had it.
@@ -159,26 +169,27 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	line := g.line(r)
 	if inner := r.Referred(); inner != nil {
 		line.Kind, line.Units, line.Body = inner.Kind, inner.Units(), inner.Body
+		line.Ends, line.Course = g.id.abroad(r.Field(record.FieldEnds)), g.id.abroad(r.Field(record.FieldCourse))
 	}
 	if order := g.own[r.Ref("stop")]; order != nil && r.Stops() {
-		line.Ends = originOf(g.siteKey, order)
+		line.Ends, line.Course = g.id.original(order), g.id.abroad(order.Course())
 	} else if opener := g.own[r.Ref("done")]; opener != nil && r.Kind == record.KindTask {
-		line.Ends = originOf(g.siteKey, opener) + g.taskSuffix(tasks.KindOf(r))
+		line.Ends = g.id.original(opener) + "/" + tasks.KindOf(r)
 	}
 	return line
 }
 
-// addCurrent restates a record in Lifeboat's own fields. If one record gives several facts, or a fact holds for only one
-// stay, a suffix tells their origins apart.
-func (g *gatherer) addCurrent(id event.ID, suffix, kind string, at int64, body fields) {
-	r := g.own[id]
-	if r == nil {
-		return
-	}
+// addCurrent restates a record in Lifeboat's own fields. If one record can give several facts, a suffix tells their origins
+// apart. The result is good until the next is added.
+func (g *gatherer) addCurrent(r *record.Record, suffix, kind string, at int64, body fields) *Line {
 	line := g.line(r)
-	line.Origin, line.Kind, line.At, line.Body = line.Origin+suffix, kind, at, bodyOf(body)
+	if suffix != "" {
+		line.Origin = g.id.original(r) + suffix
+	}
+	line.Kind, line.At, line.Body = kind, at, bodyOf(body)
 	g.Current = append(g.Current, line)
-	g.current[id] = r.Kind == kind
+	g.current[r.ID] = r.Kind == kind
+	return &g.Current[len(g.Current)-1]
 }
 
 func (g *gatherer) addAllergies(records record.History) {
@@ -188,16 +199,17 @@ func (g *gatherer) addAllergies(records record.History) {
 			if r.Kind == record.KindAllergy {
 				suffix, body["note"] = "", r.Field("note")
 			}
-			g.addCurrent(r.ID, suffix, record.KindAllergy, r.At(), body)
+			g.addCurrent(r, suffix, record.KindAllergy, r.At(), body)
 		}
 	}
 }
 
 func (g *gatherer) addTriageAndTasks() {
-	p, inStay := g.patient, "@"+g.patient.Stay.String()
+	p := g.patient
 	for _, r := range g.ofThisStay().Of(record.KindTriage) {
 		if r.At() == p.Triage.Time && stays.Category(r) == p.Triage.Category {
-			g.addCurrent(r.ID, inStay, record.KindTriage, r.At(), fields{"category": p.Triage.Category, "scheme": p.Triage.Scheme, "note": r.Field("note")})
+			body := fields{"category": p.Triage.Category, "scheme": p.Triage.Scheme, "note": r.Field("note")}
+			g.addCurrent(r, "", record.KindTriage, r.CareTime(), body).Saw = g.seenBy(r, g.ofKind(record.KindTriage))
 		}
 	}
 	for _, task := range p.Open.Recorded {
@@ -205,69 +217,53 @@ func (g *gatherer) addTriageAndTasks() {
 		if !task.ByDefault {
 			body["due"] = task.Due
 		}
-		g.addCurrent(task.Record, g.taskSuffix(task.Kind), record.KindTask, task.Since, body)
-	}
-}
-
-// addDoses restates each drug's last dose and all those of the last day, so that the receiver's forms warn of a dose that
-// is too soon or too much. An infusion's rate is not a dose.
-func (g *gatherer) addDoses() {
-	last := map[event.ID]bool{}
-	for _, course := range g.patient.Courses {
-		last[course.Doses.Last().ID] = true
-	}
-	orders := map[event.ID]drugs.Order{}
-	for _, o := range g.patient.Orders {
-		orders[o.ID] = o
-	}
-	for _, d := range g.patient.Doses {
-		o, recent := orders[d.Order], d.At > g.Cover.Made-(24*time.Hour).Milliseconds()
-		if r := g.own[d.ID]; r != nil && d.Given && (last[d.ID] || recent) && d.Rate == "" && o.Shape != drugs.Infusion {
-			body := fields{"drug": cmp.Or(d.Drug, o.Drug), "dose": cmp.Or(d.Dose, o.Dose), "route": cmp.Or(d.Route, o.Route), "order": drugs.NoOrder, "note": r.Field("note")}
-			g.addCurrent(d.ID, "", record.KindDose, d.At, body)
+		if r := g.own[task.Record]; r != nil {
+			g.addCurrent(r, "/"+task.Kind, record.KindTask, task.Since, body)
 		}
 	}
 }
 
-// addOrders offers the orders that are open, or were until the patient left.
-func (g *gatherer) addOrders() {
-	p := g.patient
-	for _, o := range p.Orders {
-		leftOn := p.LastStay.Discharge != nil && o.LapsedAt(p.LastStay.Discharge.ID)
-		ended := o.EndsAt != 0 && o.EndsAt <= g.Cover.Made
-		if g.own[o.ID] == nil || o.OnHold || ended || !o.Open() && !leftOn {
-			continue
-		}
-		body := fields{
-			"drug": o.Drug, "shape": o.Shape, "dose": o.Dose, "route": o.Route, "every_h": o.EveryH, "min_every_h": o.MinEveryH,
-			"max_daily": o.MaxDaily, "indication": o.Indication, "rate": cmp.Or(o.RunningRate, o.Rate), "end": o.EndsAt,
-		}
-		if o.StartsAt > g.Cover.Made {
-			body["start"] = o.StartsAt
-		}
-		line := g.line(g.own[o.ID])
-		line.Body = bodyOf(body)
-		g.Cover.Orders = append(g.Cover.Orders, line)
+// addMeasurements dates each as the chart counts it, so that the latest here is the latest at the receiver.
+func (g *gatherer) addMeasurements() {
+	add := func(r *record.Record, at int64) {
+		line := g.line(r)
+		line.At = at
+		g.Current, g.current[r.ID] = append(g.Current, line), true
 	}
+	for _, r := range g.ofThisStay() {
+		if isMeasurement(r) && r.Kind != record.KindVitals {
+			add(r, r.CareTime())
+		}
+	}
+	first, at := len(g.Current), int64(math.MaxInt64)
+	for _, r := range slices.Backward(g.patient.VitalsInOrder) {
+		if g.own[r.ID] != nil {
+			at = min(r.CareTime(), at-1)
+			add(r, at)
+		}
+	}
+	slices.Reverse(g.Current[first:])
 }
 
-func (g *gatherer) taskSuffix(kind string) string { return "/" + kind + "@" + g.patient.Stay.String() }
-
-// addWithdrawals names each record that a correction or a split has taken off the chart, since an earlier file may have
-// brought it. Nothing of what it said travels.
-func (g *gatherer) addWithdrawals() {
-	withdraw := func(origin string) {
-		g.History = append(g.History, Line{Origin: origin + "/withdrawn", Kind: record.KindCorrection, Body: bodyOf(fields{}), Ends: origin})
-	}
-	here := map[event.ID]bool{}
+// ofKind gives the chart's records of a kind, with those that are only there to read.
+func (g *gatherer) ofKind(kind string) (found record.History) {
 	for _, r := range g.patient.Timeline {
-		if here[r.ID] = true; r.Struck && r.Origin() == "" {
-			withdraw(ownOrigin(g.siteKey, r.ID))
+		if r.Kind == kind && !r.Missing || r.Kind == record.KindReferred && r.Field("kind") == kind {
+			found = append(found, r)
 		}
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(record.History(g.patient.Timeline).Moves()), event.ID.Compare) {
-		if !here[id] {
-			withdraw(ownOrigin(g.siteKey, id))
+	return found
+}
+
+// seenBy names those of some records that the author of another had seen. A copy says so itself.
+func (g *gatherer) seenBy(r *record.Record, among record.History) (names []string) {
+	for _, seen := range r.Get(record.FieldSaw).Array() {
+		names = appendNew(names, g.id.abroad(seen.Str))
+	}
+	for _, other := range record.Tail(among, mostSeen) {
+		if r.Origin() == "" && (g.knowledge.WroteAfter(r, other) || r.SentFromOutsideAfter(other)) {
+			names = appendNew(names, g.id.abroad(other.Identity()))
 		}
 	}
+	return names
 }

@@ -64,7 +64,9 @@ func (h *hospital) carryOut(in Intake, phone event.PhoneID) Intake {
 	}))
 }
 
-func (h *hospital) plan(c Contents) Intake { return must(Plan(h.site(), h.server.Site, c)) }
+func (h *hospital) plan(c Contents) Intake {
+	return must(Plan(Receiver{h.site(), h.server.Site, func(string) bool { return true }}, c))
+}
 
 func (h *hospital) admit(c Contents) Intake { return h.carryOut(h.plan(c), 1) }
 

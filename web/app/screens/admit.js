@@ -52,8 +52,7 @@ export function admitScreen() {
       outcome,
       h("h2", {}, dotted(cover.name, patient, t("referral.made", { time: when(cover.made) }))),
       h("p", { class: cover.complete ? "lacks" : "lacks caution" }, intake.text),
-      patient !== cover.wristband &&
-        h("p", { class: "problem" }, t("referral.new_wristband", { theirs: cover.wristband, ours: patient })),
+      intake.notice && h("p", { class: "problem" }, intake.notice),
       intake.new === 0 && h("p", {}, t("referral.here_already")),
       button(t("referral.take_in"), () => attempt(takeIn), "primary wide"),
     );

@@ -7,7 +7,7 @@ import { count } from "../words.js";
 
 /** @typedef {{wristband: string, name: string, made: number, complete: boolean}} Cover */
 /** @typedef {Cover & {text: string, file: string, code: string}} Made */
-/** @typedef {{cover: Cover, text: string, offers: string[], patient: string, records: number, new: number, unsafe: number}} Admitted */
+/** @typedef {{cover: Cover, text: string, offers: string[], patient: string, notice?: string, records: number, new: number, unsafe: number}} Admitted */
 
 const letterLabels = {
   patient: "Wristband of the patient to refer",
@@ -44,15 +44,10 @@ export function referCard() {
 }
 
 /** @param {Admitted} admitted */
-const described = ({ cover, text, offers, patient }) => [
+const described = ({ cover, text, offers, patient, notice }) => [
   h("h2", {}, h("bdi", {}, cover.name), ` (${patient})`),
   h("p", { class: !cover.complete && "warn" }, `${text}.`),
-  patient !== cover.wristband &&
-    h(
-      "p",
-      { class: "warn" },
-      `Somebody else has ${cover.wristband} here. Give this patient the wristband ${patient}, or merge the two charts if they are one person.`,
-    ),
+  notice && h("p", { class: "warn" }, notice),
   ...offers.map((order) => h("p", {}, `Order offered, to continue from the chart in the app: ${order}`)),
 ];
 

@@ -1,0 +1,83 @@
+package referral
+
+import (
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/words"
+)
+
+func detailsOf(id identity.Identity) fields {
+	return fields{
+		"name": id.Name, "alias": id.Alias, "sex": id.Sex, "age": id.Age, "born": id.Born, "blood_group": id.BloodGroup, "complaint": id.Complaint,
+	}
+}
+
+// arrive begins a stay, unless the patient is in care, and records their details.
+func (w *writer) arrive(ward string) {
+	line := w.contents.Arrival
+	line.Origin = fmt.Sprintf("%s@%d", line.Origin, w.Cover.Made)
+	registered := len(w.here.records.Of(record.KindRegister)) > 0
+	inCare := w.chart.InCare() && w.chart.Discharged == ""
+	if !w.here.origins[copyName{line.Origin, line.Kind}] && (!inCare || !registered) {
+		body := w.asOwn(line)
+		if registered { // an arrival with other details would be taken for another person's
+			body = w.marks(line)
+			body["complaint"] = line.draft().Field("complaint")
+		}
+		body["admit"] = true
+		if !inCare {
+			body["stay"], body["ward"] = stays.New, ward
+		}
+		if id := w.write(record.KindRegister, body); !inCare {
+			w.stay, w.newStay = id, true
+		}
+	}
+	if line.Origin += "/details"; registered && !w.here.origins[copyName{line.Origin, line.Kind}] {
+		w.changeDetails(line)
+	}
+}
+
+// changeDetails records the details that the sender has changed. Those that it only repeats replace nothing here.
+func (w *writer) changeDetails(line Line) {
+	var sent identity.Identity
+	sent.Update(line.draft())
+	theirs, before, ours := detailsOf(sent), detailsOf(w.detailsKnownToSender()), detailsOf(w.chart.Identity)
+	body, replaced, changed := w.marks(line), fields{}, false
+	var cleared []string
+	for _, name := range currentFields[record.KindRegister] {
+		if theirs[name] == before[name] || name == "complaint" && (w.newStay || theirs[name] == "") {
+			continue
+		}
+		body[name], changed = theirs[name], true
+		if theirs[name] == "" {
+			cleared = append(cleared, name)
+			body["clear"] = cleared
+		}
+		if ours[name] != theirs[name] && !words.IsUnknown(fmt.Sprint(ours[name])) {
+			replaced[name] = ours[name]
+			body[record.FieldReplaced] = replaced
+		}
+	}
+	if changed {
+		w.write(record.KindRegister, body)
+	}
+}
+
+// detailsKnownToSender folds the registrations here that the sender has sent or seen.
+func (w *writer) detailsKnownToSender() (known identity.Identity) {
+	for _, r := range w.here.records {
+		if r.Kind != record.KindRegister {
+			continue
+		}
+		name := w.site.abroad(r.Identity())
+		seen := slices.Contains(w.contents.Arrival.Saw, name) && (!r.Struck || !w.withdrawn[name])
+		if seen || siteID(record.SiteOf(name)) == w.contents.sender() {
+			known.Update(r)
+		}
+	}
+	return known
+}

@@ -1,0 +1,85 @@
+package referral
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// Why a record was withdrawn, in the field "why" of the withdrawal.
+const (
+	whyStruck = "struck"
+	whyMoved  = "moved" // it is another patient's
+)
+
+// addWithdrawals names each record that a correction, a split or the undoing of a merge has taken off the chart, since an
+// earlier file may have brought it. Nothing of what it said travels.
+func (g *gatherer) addWithdrawals() error {
+	timeline := record.History(g.patient.Timeline)
+	here, named := newIndex(g.id, timeline), map[string]bool{}
+	withdraw := func(ends string, by event.ID, why string) {
+		if !named[ends] {
+			named[ends] = true
+			origin := ends + withdrawn + "/" + g.id.origin(by)
+			g.History = append(g.History, Line{Origin: origin, Kind: record.KindCorrection, Body: bodyOf(fields{"why": why}), Ends: ends})
+		}
+	}
+	takenOff := func(r *record.Record, by event.ID, why string) {
+		repeat := r.Origin() != "" && here.stands(factsIn(g.id.original(r), r)[0])
+		if !repeat && !isWithdrawal(r) && !ofFile(r.Origin()) && (r.Movable() || r.Stops()) {
+			withdraw(g.id.abroad(r.Identity()), by, why)
+		}
+	}
+	corrections := map[event.ID]*record.Record{}
+	for _, r := range timeline.Of(record.KindCorrection) {
+		corrections[r.Ref("target")] = r
+	}
+	moved := record.ByLastSplit(timeline, func(split *record.Record, _ string) event.ID { return split.ID })
+	for _, r := range timeline {
+		delete(moved, r.ID)
+		if by := corrections[r.ID]; r.Struck && by != nil {
+			takenOff(r, by.ID, whyStruck)
+		}
+	}
+	others, err := relatives(g.site, g.patient)
+	for _, other := range others {
+		parting := lastUndoneTie(timeline, other.Keys)
+		for _, r := range other.Timeline {
+			if split, wasHere := moved[r.ID]; wasHere {
+				takenOff(r, split, whyMoved)
+				delete(moved, r.ID)
+			} else if parting != nil && !here.originals[g.id.original(r)] {
+				takenOff(r, parting.ID, whyMoved)
+			}
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(moved), event.ID.Compare) { // those that this machine does not hold
+		withdraw(g.id.origin(id), moved[id], whyMoved)
+	}
+	return err
+}
+
+// lastUndoneTie gives a chart's last merge or split with one of some wristbands that has been undone, or nil.
+func lastUndoneTie(timeline record.History, keys []string) *record.Record {
+	for _, r := range slices.Backward(timeline) {
+		if r.Struck && (r.Kind == record.KindMerge || r.Kind == record.KindSplit) {
+			if from, into := r.Merged(); slices.Contains(keys, from) || r.Kind == record.KindMerge && slices.Contains(keys, into) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// withdrawnAs gives the originals that a file withdraws for a reason.
+func (c Contents) withdrawnAs(why string) map[string]bool {
+	originals := map[string]bool{}
+	for _, l := range c.History {
+		if l.withdraws() && l.draft().Field("why") == why {
+			originals[record.Original(l.Ends)] = true
+		}
+	}
+	return originals
+}

@@ -1,0 +1,214 @@
+package referral
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/tasks"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+)
+
+// mostWristbands is how many charts are searched for one patient.
+const mostWristbands = 48
+
+// A placing says which chart a file goes on.
+type placing struct {
+	chart   *clinic.Patient
+	twins   []*clinic.Patient // other charts of the same patient, and an unused wristband of theirs, to be merged into it
+	wearers []*clinic.Patient // charts in care that one of the patient's wristbands opens, and that stay apart
+	notice  phrase.Phrase     // why the chart has not the sender's wristband
+}
+
+func keyOfChart(p *clinic.Patient) string { return cmp.Or(p.MergedInto, p.Key) }
+
+// place finds the patient's chart, or else an unused wristband for them.
+func (to Receiver) place(c Contents) (at placing, _ error) {
+	theirs, others, err := to.search(c)
+	if err != nil {
+		return at, err
+	}
+	worn, err := to.Site.Patient(c.Cover.Wristband)
+	if err != nil {
+		return at, err
+	}
+	free := worn.Records == 0 && to.Knows(worn.Key)
+	switch {
+	case len(theirs) > 0:
+		at.chart = theirs[max(slices.IndexFunc(theirs, (*clinic.Patient).InCare), 0)]
+		if parted(at.chart, theirs[0]) {
+			at.chart = theirs[0]
+		}
+		for _, twin := range theirs {
+			if parted(at.chart, twin) {
+				others = append(others, twin)
+			} else if twin != at.chart {
+				at.twins = append(at.twins, twin)
+			}
+		}
+		if free {
+			at.twins = append(at.twins, worn)
+		}
+		at.notice = phrase.When(keyOfChart(at.chart) != worn.Key, phrase.Say("referral.knownAs", "ours", keyOfChart(at.chart)))
+	case free:
+		at.chart = worn
+	default:
+		if at.chart, err = to.unused(c); err != nil {
+			return at, err
+		}
+		at.notice = phrase.Say("referral.wristbandUnknown", "theirs", worn.Key, "ours", at.chart.Key)
+		if worn.Records > 0 {
+			at.notice = phrase.Say("referral.wristbandUsed", "theirs", worn.Key, "ours", at.chart.Key)
+		}
+	}
+	wears := func(key string) bool {
+		return slices.ContainsFunc(c.worn(), func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
+	}
+	at.wearers = slices.DeleteFunc(others, func(p *clinic.Patient) bool { return !p.InCare() || !slices.ContainsFunc(p.Keys, wears) })
+	return at, nil
+}
+
+// parted reports whether staff here have made two patients of two charts, by a split or by undoing a merge.
+func parted(a, b *clinic.Patient) bool {
+	return a != b && slices.ContainsFunc(a.Chains, func(chain event.Entity) bool { return slices.Contains(b.Chains, chain) })
+}
+
+// search reads the charts that could be the patient's, and those that they lead to.
+func (to Receiver) search(c Contents) (theirs, others []*clinic.Patient, _ error) {
+	isTheirs := c.recogniser(idOf(to.Key))
+	keys, met := c.Wristbands(), map[string]bool{}
+	for i := 0; i < min(len(keys), 2*mostWristbands); i++ {
+		p, err := to.Site.Patient(keys[i])
+		if err != nil {
+			return nil, nil, err
+		}
+		if band := record.KeyOf(keyOfChart(p)); p.Records > 0 && !met[band] {
+			met[band] = true
+			if isTheirs(p) {
+				theirs = append(theirs, p)
+			} else {
+				others = append(others, p)
+			}
+			keys = appendNew(keys, leadsFrom(p)...)
+		}
+	}
+	return theirs, others, nil
+}
+
+// leadsFrom gives the wristbands that a chart's splits and tasks name.
+func leadsFrom(p *clinic.Patient) (keys []string) {
+	for _, chain := range p.Chains {
+		keys = append(keys, chain.Key)
+	}
+	for _, r := range record.History(p.Timeline).Of(record.KindTask) {
+		if key := r.Field("text"); tasks.KindOf(r) == tasks.Referral && marks.MatchString(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// recogniser gives a test of whether a chart is that of a file's patient. It is only if the two share a record, since two
+// people can have both one wristband number and one name. A record that either site has given to somebody else shows nothing.
+func (c Contents) recogniser(site siteID) func(*clinic.Patient) bool {
+	originals, moved := c.withdrawnAs(whyStruck), c.withdrawnAs(whyMoved)
+	for _, l := range c.lines() {
+		if !l.withdraws() {
+			originals[record.Original(l.Origin)] = true
+		}
+	}
+	return func(p *clinic.Patient) bool {
+		if first := record.Head(record.History(p.Timeline).Of(record.KindRegister), 1); len(first) > 0 {
+			if opener := site.original(first[0]); moved[opener] && !originals[opener] {
+				return false
+			}
+		}
+		return slices.ContainsFunc(p.Timeline, func(r *record.Record) bool {
+			disowned := r.Struck && r.Origin() != "" && !p.Withdrawn || r.Refiled != "" && r.Kind != record.KindRegister
+			return !disowned && !isWithdrawal(r) && originals[site.original(r)]
+		})
+	}
+}
+
+// unused gives an empty chart whose wristband has a site's mark. No wristband of the receiver's own has one.
+func (to Receiver) unused(c Contents) (*clinic.Patient, error) {
+	for _, key := range c.spareWristbands() {
+		if p, err := to.Site.Patient(key); err != nil || p.Records == 0 {
+			return p, err
+		}
+	}
+	return nil, phrase.Error("referral.wristbandTaken", "wristband", c.Cover.Wristband)
+}
+
+// relatives gives the other patients whose charts a split or an undone merge ties to one.
+func relatives(site clinic.Site, p *clinic.Patient) (others []*clinic.Patient, _ error) {
+	met := slices.Clone(p.Keys)
+	for _, chain := range p.Chains {
+		if slices.Contains(met, chain.Key) || len(others) == mostWristbands {
+			continue
+		}
+		other, err := site.Patient(chain.Key)
+		if err != nil {
+			return nil, err
+		}
+		if met = append(met, other.Keys...); keyOfChart(other) != keyOfChart(p) {
+			others = append(others, other)
+		}
+	}
+	return others, nil
+}
+
+// marks matches what sites have added to a wristband that was in use.
+var marks = regexp.MustCompile(`(-R[0-9A-F]{4}[23]?)+$`)
+
+func marked(key, site string) string { return key + "-R" + strings.ToUpper(site[:min(len(site), 4)]) }
+
+// worn gives the patient's wristbands at the sender.
+func (c Contents) worn() []string {
+	return appendNew([]string{c.Cover.Wristband}, record.Head(c.Merged, mostWristbands)...)
+}
+
+// spareWristbands have the mark of the site that first registered the patient, which every later sender knows.
+func (c Contents) spareWristbands() []string {
+	first := c.Arrival
+	for _, l := range c.History {
+		if l.Kind == record.KindRegister && (first.At == 0 || l.At < first.At) {
+			first = l
+		}
+	}
+	key := marked(cmp.Or(marks.ReplaceAllString(c.Cover.Wristband, ""), c.Cover.Wristband), record.SiteOf(first.Origin))
+	return []string{key, key + "2", key + "3"}
+}
+
+// Wristbands gives the keys that the patient may have at the receiver, the likeliest first: each of their own, without
+// marks, and with that of each site where they have been.
+func (c Contents) Wristbands() []string {
+	var sites []string
+	for _, l := range c.lines() {
+		sites = record.Head(appendNew(sites, record.SiteOf(l.Origin)), mostWristbands)
+	}
+	own := c.worn()
+	for _, key := range own {
+		own = appendNew(own, cmp.Or(marks.ReplaceAllString(key, ""), key))
+	}
+	keys := slices.Clone(own)
+	for _, site := range sites {
+		for _, key := range own {
+			keys = append(keys, marked(key, site))
+		}
+	}
+	return appendNew(nil, append(keys[:min(len(keys), mostWristbands)], c.spareWristbands()...)...)
+}
+
+func appendNew(list []string, more ...string) []string {
+	for _, item := range more {
+		if !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list
+}

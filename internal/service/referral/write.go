@@ -1,0 +1,272 @@
+package referral
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
+	"lifeboat/internal/model/event"
+)
+
+// A writer records the difference between a file and the patient's chart.
+type writer struct {
+	Intake
+	submit    func(event.Write) (event.ID, error)
+	err       error
+	writes    int
+	lines     int               // how many of the file's led to a write
+	used      map[copyName]bool // those on the chart, and those written since
+	withdrawn map[string]bool   // the originals that the file withdraws
+	stay      event.ID
+	newStay   bool
+}
+
+// Write records what is new, in a ward and in a carer's name. If it is cut short, planning again writes the rest.
+// The cover goes last, so a chart that has it has everything.
+func (in Intake) Write(ward, carer string, submit func(event.Write) (event.ID, error)) error {
+	return in.run(ward, carer, submit).err
+}
+
+func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, error)) *writer {
+	w := &writer{Intake: in, submit: submit, stay: in.chart.Stay, used: maps.Clone(in.here.origins), withdrawn: map[string]bool{}}
+	c := in.contents
+	for _, l := range c.History {
+		if l.withdraws() {
+			w.withdrawn[record.Original(l.Ends)] = true
+		}
+	}
+	for _, twin := range in.twins {
+		w.writeOn(record.KindMerge, fields{"into": in.Patient, "by": carer, record.FieldOriginSite: c.Cover.From}, keyOfChart(twin), in.Patient)
+	}
+	if in.newest {
+		w.pointWearersHere(carer)
+		w.count(func() { w.arrive(ward) })
+	}
+	for _, l := range c.History {
+		w.count(func() { w.takeHistory(l) })
+	}
+	lastVitals := ""
+	for _, l := range c.Current {
+		if l.Kind == record.KindVitals {
+			lastVitals = l.Origin
+		}
+	}
+	taken := map[fact]bool{}
+	for _, l := range c.Current {
+		if f := l.fact(); !taken[f] && w.lacks(f) {
+			taken[f] = true
+			w.count(func() { w.takeCurrent(l, l.Origin == lastVitals) })
+		}
+	}
+	if in.newest {
+		w.undoWithdrawals()
+		w.writeCover(carer)
+	}
+	return w
+}
+
+func (w *writer) count(takeLine func()) {
+	before := w.writes
+	takeLine()
+	w.lines += min(w.writes-before, 1)
+}
+
+func (w *writer) writeOn(kind string, body fields, keys ...string) (id event.ID) {
+	write := event.Write{Kind: kind, Body: bodyOf(body)}
+	for _, key := range keys {
+		write.Entities = append(write.Entities, event.Entity{Type: record.PatientType, Key: key})
+	}
+	if w.writes++; w.err == nil {
+		id, w.err = w.submit(write)
+	}
+	return id
+}
+
+// write puts a record on the patient's chart, in their present stay unless it names another.
+func (w *writer) write(kind string, body fields) event.ID {
+	if body["stay"] == nil {
+		body["stay"] = w.stay
+	}
+	return w.writeOn(kind, body, w.Patient)
+}
+
+// pointWearersHere tells whoever scans one of the patient's wristbands that its allergies may be on another chart.
+func (w *writer) pointWearersHere(carer string) {
+	points := func(r *record.Record) bool { return tasks.KindOf(r) == tasks.Referral && r.Field("text") == w.Patient }
+	open := func(t tasks.Task) bool { return t.Kind == tasks.Referral && t.Text == w.Patient }
+	for _, wearer := range w.wearers {
+		told := w.chart.InCare() && slices.ContainsFunc(wearer.LastStay.Records.Of(record.KindTask), points)
+		if !told && !slices.ContainsFunc(wearer.Open.Recorded, open) {
+			body := fields{"task": tasks.Referral, "text": w.Patient, "stay": wearer.Stay, "by": carer, "made": w.Cover.Made}
+			w.writeOn(record.KindTask, body, wearer.Key)
+		}
+	}
+}
+
+// takeHistory closes the tasks that a line closes. Any other line is kept to be read, unless it can be already.
+func (w *writer) takeHistory(l Line) {
+	original := record.Original(l.Origin)
+	counted := slices.ContainsFunc(w.here.facts[fact{original: original, kind: l.Kind}], func(r *record.Record) bool { return !describesFile(r) })
+	if open := w.openTasks(l.closes()); l.Kind == record.KindTask && !counted && len(open) > 0 {
+		for _, task := range open {
+			body := w.asOwn(l)
+			body["done"], body[record.FieldOrigin] = task, w.unusedOrigin(l)
+			w.write(record.KindTask, body)
+		}
+		return
+	}
+	name := copyName{l.Origin, record.KindReferred}
+	known := w.used[name] || w.used[copyName{l.Origin, l.Kind}]
+	switch {
+	case l.withdraws():
+		known = known || withdrawer(l.Origin) == w.site || slices.ContainsFunc(w.here.withdrawals[original], func(r *record.Record) bool {
+			return withdrawer(r.Origin()) == withdrawer(l.Origin) && w.site.abroad(r.Field(record.FieldEnds)) == l.Ends
+		})
+	case !ofFile(l.Origin):
+		known = known || counted || slices.ContainsFunc(w.here.facts[fact{original: original, kind: record.KindReferred}], func(r *record.Record) bool {
+			return !ofFile(r.Origin()) && r.Field("kind") == l.Kind
+		}) || l.Origin != original && len(w.here.facts[l.fact()]) > 0
+	}
+	if known || w.elsewhere[original] && !l.withdraws() {
+		return
+	}
+	w.used[name] = true
+	body := w.marks(l)
+	body["kind"], body["record"], body[record.FieldEnds] = l.Kind, l.Body, w.site.atHome(l.Ends)
+	if len(l.Units) > 0 {
+		body["units"] = l.Units
+	}
+	w.write(record.KindReferred, body)
+}
+
+// openTasks gives the records that hold a task open in the present stay.
+func (w *writer) openTasks(task fact) (ids []event.ID) {
+	for _, r := range w.here.facts[task] {
+		if !w.newStay && slices.ContainsFunc(w.open, func(t tasks.Task) bool { return t.Record == r.ID && t.Kind == task.part }) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// takeCurrent makes a fact count here. Care from before the patient last left is filed in that stay, unless it says how they are now.
+func (w *writer) takeCurrent(l Line, lastVitals bool) {
+	body := w.asOwn(l)
+	body[record.FieldOrigin] = w.unusedOrigin(l)
+	ended := slices.IndexFunc(w.chart.Stays, func(s stays.Summary) bool { return l.At <= s.Left })
+	switch {
+	case l.Kind == record.KindTriage && ended >= 0:
+		delete(body, "at") // the patient is back with the triage that they left with, and it is this stay's too
+	case l.Kind == record.KindTriage:
+		for _, r := range w.triages() {
+			if name := w.site.abroad(r.Identity()); slices.Contains(l.Saw, name) && r.CareTime() >= l.At {
+				l.At = r.CareTime() + 1 // it follows what its author had seen, whatever the two sites' clocks say
+				body["at"] = l.At
+			}
+		}
+	case ended >= 0 && l.Kind != record.KindTask && !lastVitals:
+		body["stay"] = w.chart.Stays[ended].ID
+	}
+	w.write(l.Kind, body)
+}
+
+// triages gives those of the present stay.
+func (w *writer) triages() record.History {
+	if w.newStay {
+		return nil
+	}
+	return w.chart.LastStay.Records.Of(record.KindTriage)
+}
+
+// lacks reports whether a fact that counts at the sender should count here, and does not yet.
+func (w *writer) lacks(f fact) bool {
+	held := w.here.facts[f]
+	inForce := func(r *record.Record) bool { return !w.withdrawn[w.site.original(r)] }
+	switch {
+	case w.elsewhere[f.original], w.older && w.here.originals[f.original]:
+		return false
+	case len(held) > 0 && !w.here.stands(f): // staff here struck it, perhaps only because the sender had
+		return len(w.undone(f.original)) > 0
+	case f.kind == record.KindTask:
+		return (w.newest || len(held) == 0) && len(w.openTasks(f)) == 0 && !slices.ContainsFunc(w.here.closings[f], inForce)
+	case f.kind == record.KindTriage:
+		return (w.newest || len(held) == 0) && !slices.ContainsFunc(w.triages(), func(r *record.Record) bool {
+			return slices.Contains(held, r) || r.SawElsewhere(f.original) && inForce(r)
+		})
+	}
+	return len(held) == 0
+}
+
+// undone gives the sender's earlier withdrawals of a record that its newest file has, and no longer withdraws.
+func (w *writer) undone(original string) record.History {
+	return slices.DeleteFunc(slices.Clone(w.here.withdrawals[original]), func(r *record.Record) bool {
+		return !w.newest || withdrawer(r.Origin()) != w.contents.sender() || w.endedBySender[w.site.abroad(r.Field(record.FieldEnds))]
+	})
+}
+
+func (w *writer) undoWithdrawals() {
+	met := map[string]bool{}
+	for _, l := range w.contents.lines() {
+		if original := record.Original(l.Origin); !l.withdraws() && !ofFile(l.Origin) && !met[original] {
+			met[original] = true
+			for _, r := range w.undone(original) {
+				w.write(record.KindCorrection, fields{"target": r.ID, record.FieldOriginSite: w.Cover.From})
+			}
+		}
+	}
+}
+
+// unusedOrigin numbers a fact that is stated again, so that it is not struck as a repeat. Two phones give it the same number.
+func (w *writer) unusedOrigin(l Line) string {
+	name := copyName{l.Origin, l.Kind}
+	for n := 2; w.used[name]; n++ {
+		name.origin = fmt.Sprintf("%s@%d", l.Origin, n)
+	}
+	w.used[name] = true
+	return name.origin
+}
+
+func (w *writer) writeCover(carer string) {
+	cover := w.contents.Cover
+	cover.Orders = slices.Clone(cover.Orders)
+	for i, order := range cover.Orders {
+		cover.Orders[i].Course = w.site.atHome(order.Course)
+	}
+	text, err := json.Marshal(cover)
+	w.err = errors.Join(w.err, err)
+	body := fields{record.FieldOrigin: w.contents.coverOrigin(), "by": carer, fieldChartLength: int64(w.contents.ChartLength)}
+	for name, value := range gjson.ParseBytes(text).Map() {
+		body[name] = json.RawMessage(value.Raw)
+	}
+	w.write(record.KindReferralReceived, body)
+}
+
+// marks gives the fields that say where a record came from.
+func (w *writer) marks(l Line) fields {
+	body := fields{
+		record.FieldOrigin: l.Origin, record.FieldOriginSite: cmp.Or(l.Site, w.Cover.From), record.FieldCourse: w.site.atHome(l.Course),
+		"at": l.At, "by": l.By,
+	}
+	var saw []string
+	for _, name := range record.Tail(l.Saw, mostSeen) { // one of this site's records may be here both as itself and restated
+		saw = appendNew(saw, name, w.site.atHome(name))
+		body[record.FieldSaw] = saw
+	}
+	return body
+}
+
+// asOwn gives the body of a line that counts at this site.
+func (w *writer) asOwn(l Line) fields {
+	body := l.allowedFields()
+	delete(body, "stay") // the sender's
+	maps.Copy(body, w.marks(l))
+	return body
+}
