@@ -2,7 +2,6 @@ package referral
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -105,7 +104,7 @@ func leadsFrom(p *clinic.Patient) (keys []string) {
 		keys = append(keys, chain.Key)
 	}
 	for _, r := range record.History(p.Timeline).Of(record.KindTask) {
-		if key := r.Field("text"); tasks.KindOf(r) == tasks.Referral && marks.MatchString(key) {
+		if key := r.Field("text"); tasks.KindOf(r) == tasks.Referral && unmarked(key) != key {
 			keys = append(keys, key)
 		}
 	}
@@ -162,8 +161,19 @@ func relatives(site clinic.Site, p *clinic.Patient) (others []*clinic.Patient, _
 	return others, nil
 }
 
-// marks matches what sites have added to a wristband that was in use.
-var marks = regexp.MustCompile(`(-R[0-9A-F]{4}[23]?)+$`)
+// unmarked gives a wristband without what sites have added to it, because it was in use.
+func unmarked(key string) string {
+	for {
+		i := strings.LastIndex(key, "-R")
+		if i <= 0 {
+			return key
+		}
+		if mark := key[i+2:]; len(mark) != 4 && len(mark) != 5 || strings.Trim(mark, "0123456789ABCDEF") != "" {
+			return key
+		}
+		key = key[:i]
+	}
+}
 
 func marked(key, site string) string { return key + "-R" + strings.ToUpper(site[:min(len(site), 4)]) }
 
@@ -180,7 +190,7 @@ func (c Contents) spareWristbands() []string {
 			first = l
 		}
 	}
-	key := marked(cmp.Or(marks.ReplaceAllString(c.Cover.Wristband, ""), c.Cover.Wristband), record.SiteOf(first.Origin))
+	key := marked(unmarked(c.Cover.Wristband), record.SiteOf(first.Origin))
 	return []string{key, key + "2", key + "3"}
 }
 
@@ -193,7 +203,7 @@ func (c Contents) Wristbands() []string {
 	}
 	own := c.worn()
 	for _, key := range own {
-		own = appendNew(own, cmp.Or(marks.ReplaceAllString(key, ""), key))
+		own = appendNew(own, unmarked(key))
 	}
 	keys := slices.Clone(own)
 	for _, site := range sites {
