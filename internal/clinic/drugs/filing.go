@@ -20,6 +20,7 @@ func (l *List) fileDoses() {
 			d.Order, d.named = filing.Ref("order"), true
 		}
 		candidates := l.findOrder(d, similar)
+		d.named = d.named || d.order == nil && len(candidates) == 0 && d.wasUnscheduled()
 		for _, o := range candidates {
 			d.CouldBe = append(d.CouldBe, o.ID)
 			o.unfiled = append(o.unfiled, d)

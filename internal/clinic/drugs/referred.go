@@ -29,5 +29,11 @@ func (d *dose) ofAnotherCourse(o *order) bool {
 	return shape != "" && (shape != o.Shape || o.record.Field("continues") != "")
 }
 
+// wasUnscheduled reports whether a referred dose was under an order that has no schedule. With no order here, it is an extra.
+func (d *dose) wasUnscheduled() bool {
+	shape := d.record.Field(record.FieldShape)
+	return shape != "" && shape != Scheduled
+}
+
 // SameDrug reports whether two names are of one drug.
 func (t *Table) SameDrug(a, b string) bool { return t.drug(a).key == t.drug(b).key }

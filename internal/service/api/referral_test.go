@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"net/http"
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/referral"
 )
 
@@ -40,4 +42,56 @@ func TestARebuildingServerDoesNotDenyAPatientWhoIsToBeReferred(t *testing.T) {
 	}
 	s.replace()
 	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, 503, fields{"error": "still lacks records"})
+}
+
+// admission is the request that takes in a patient's referral.
+func (s *site) admission(key string) request {
+	var made referral.Made
+	check(json.Unmarshal(s.expect(request{path: v1 + "referrals", body: `{"patient":"` + key + `"}`}, http.StatusOK, nil).Body.Bytes(), &made))
+	return request{path: v1 + "admissions?dry_run", body: string(made.File), header: http.Header{"Referral-Code": {made.Code}}}
+}
+
+func TestAWristbandThatMayBeInAGapIsNotTakenForUnused(t *testing.T) {
+	t.Parallel()
+	from, to := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
+	from.write(0, line("P-1", "register", `{"alias":"Unknown man"}`))
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g"} {
+		to.enrol(name)
+	}
+	to.await(v1+"status", fields{"state": "whole"})
+	for _, p := range to.phones[3:] {
+		p.SetAwake(false)
+	}
+	to.write(0, line("P-1", "register", `{"name":"Hassan"}`))
+	to.stop()
+	for _, p := range to.phones[:3] {
+		p.Close()
+	}
+	to.replace()
+	for _, p := range to.phones[3:] {
+		p.SetAwake(true)
+	}
+	admit := from.admission("P-1")
+	to.eventually(func() string {
+		if answer := to.do(admit); answer.Code != http.StatusOK {
+			return answer.Body.String()
+		}
+		return ""
+	})
+	to.expect(admit, http.StatusOK, fields{"patient": "P-1-R", "notice": "P-1-R"})
+}
+
+func TestAReferralIsIncompleteWhileOneOfItsRecordsAwaitsReview(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{"name":"Amal"}`), line("P-2", "register", `{"name":"Ben"}`))
+	check(s.host.Do(t.Context(), func(srv *server.Server) {
+		check(srv.ImportForReview(event.Event{
+			ID: event.ID{Phone: 9, Boot: 1, Counter: 1}, Time: 1, Kind: "allergy", Body: []byte(`{"substance":"penicillin"}`),
+			Entities: []event.Entity{{Type: "patient", Key: "p1"}},
+		}))
+	}))
+	s.await(v1+"charts/patient/P-2", fields{"standing.state": "whole"})
+	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, http.StatusOK, fields{"complete": "false"})
+	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-2"}`}, http.StatusOK, fields{"complete": "true"})
 }

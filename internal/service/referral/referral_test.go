@@ -60,7 +60,11 @@ func (h *hospital) refer(key string) Contents {
 
 func (h *hospital) carryOut(in Intake, phone event.PhoneID) Intake {
 	return must(in, in.Write("B", "Noor", func(w event.Write) (event.ID, error) {
-		return h.Write(phone, w.Entities[0].Key, w.Kind, "%s", w.Body), nil
+		keys := ""
+		for _, entity := range w.Entities {
+			keys += entity.Key + " "
+		}
+		return h.Write(phone, keys, w.Kind, "%s", w.Body), nil
 	}))
 }
 

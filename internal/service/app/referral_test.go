@@ -1,0 +1,49 @@
+package app
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/service/referral"
+)
+
+// takesIn refers a patient from another site's phone, and gives their wristband here.
+func (a offline) takesIn(from offline, key string) string {
+	made := ask[referral.Made](from, "refer", asJSON(ReferralToMake{Key: key, Site: "Alpha"}))
+	return ask[string](a, "admit", asJSON(ReferralToAdmit{File: made.File, Code: made.Code}))
+}
+
+func TestAReferralKeepsItsWristbandOnlyIfTheServerSaysThatIsUnused(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		sender := newOffline(t)
+		sender.write("P-7", "register", `"body":{"alias":"Unknown man"}`)
+		sender.write("P-8", "register", `"body":{"alias":"Unknown woman"}`)
+		if key := w.amal.takesIn(sender, "P-7"); key != "P-7" {
+			t.Errorf("with a server, he is %s", key)
+		}
+		w.loseServer()
+		if key := w.amal.takesIn(sender, "P-8"); !strings.HasPrefix(key, "P-8-R") {
+			t.Errorf("with none, she is %s", key)
+		}
+		if key := w.amal.takesIn(sender, "P-7"); key != "P-7" {
+			t.Errorf("his second file goes to %s", key)
+		}
+	})
+}
+
+func TestTakingInAFileIsNotDecidingItsTriage(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		sender := newOffline(t)
+		sender.write("P-7", "register", `"body":{"name":"Kofi"}`)
+		w.amal.takesIn(sender, "P-7")
+		w.amal.write("P-7", "triage", `"body":{"category":"red"}`)
+		w.work(10 * time.Second)
+		sender.write("P-7", "triage", `"body":{"category":"green"}`)
+		w.amal.takesIn(sender, "P-7")
+		w.work(10 * time.Second)
+		if got := w.bea.chartOf("P-7").Triage; got.Category != "red" || !got.Disputed {
+			t.Errorf("the triage is %+v", got)
+		}
+	})
+}
