@@ -52,6 +52,7 @@ func describeLetter(r *record.Record) phrase.Phrase {
 // The patient is now in this site's care, so its own staff decide.
 func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
 	changedBySender(in, h)
+	usedMeanwhile(in, h)
 	endings, withdrawals, stops := map[string]*record.Record{}, map[string]*record.Record{}, map[string]*record.Record{}
 	for _, r := range h.Of(record.KindReferred) {
 		ended := r.Field(record.FieldEnds)
@@ -60,8 +61,9 @@ func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
 		}
 		endings[ended], stops[r.Field(record.FieldCourse)] = r, r
 		if r.Field("kind") == record.KindCorrection {
-			if record.SiteOf(ended) != record.SiteOf(r.Origin()) { // one of this site's own, whose facts are all in one record
-				ended = record.Original(ended)
+			if origin, _, _ := strings.Cut(r.Origin(), record.Withdrawn); record.SiteOf(ended) != record.SiteOf(origin) {
+				// It is this site's own record, which has all its facts, and may have been restated for a later stay.
+				withdrawals[origin], ended = r, record.Original(ended)
 			}
 			withdrawals[ended] = r
 		}
@@ -76,7 +78,7 @@ func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
 	}
 	for _, r := range h {
 		// A file's details are not withdrawn with the registration that began the sender's stay: later files change them.
-		changeable := strings.Contains(r.Origin(), "/arrival@") || strings.Contains(r.Origin(), "/arrival/")
+		changeable := record.OfFile(r.Origin()) && !strings.HasSuffix(r.Origin(), record.Arrival)
 		if !changeable && (r.Kind != record.KindReferred || r.Field("kind") != record.KindCorrection) {
 			raise(r, cmp.Or(withdrawals[record.Original(r.Origin())], withdrawals[r.Identity()]))
 		}
@@ -103,6 +105,27 @@ func changedBySender(in *record.Inbox, h record.History) {
 		if !settled {
 			before := identity.Particulars(record.Draft(record.KindRegister, []byte(replaced.Raw)))
 			in.Raise(record.AlertReferral, phrase.Label("alert.changedBySender", before), record.History{r}, Describe)
+		}
+	}
+}
+
+// usedMeanwhile raises a referred patient who was given a wristband as unused, while a machine that was out of touch gave it
+// to an arrival too.
+func usedMeanwhile(in *record.Inbox, h record.History) {
+	arrivals := record.Tail(slices.DeleteFunc(h.Of(record.KindRegister), func(r *record.Record) bool { return !r.Admits() && !r.First }), record.LeastReach)
+	first := func(r *record.Record) bool { return r.Field(record.FieldFirst) == "true" }
+	i := slices.IndexFunc(arrivals, first)
+	if i < 0 {
+		return
+	}
+	referred := arrivals[i]
+	for _, r := range arrivals {
+		knew := func(same *record.Record) bool {
+			return same.Kind == record.KindRegister && same.Origin() == referred.Origin() && r.GoesBy(same)
+		}
+		another := r.Origin() == "" || first(r) && record.Original(r.Origin()) != record.Original(referred.Origin())
+		if another && r.Band() == referred.Band() && r.Refiled == "" && !slices.ContainsFunc(h, knew) {
+			in.Raise(record.AlertReferral, phrase.Label("alert.sharedWristband", r.Key(record.PatientType)), record.History{referred, r}, Describe)
 		}
 	}
 }

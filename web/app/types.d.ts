@@ -395,7 +395,7 @@ export interface Calls {
   handover(): Chart[];
   paper(key: string): Paper;
   refer(asked: { key: string; site: string; carer: string }): Cover & { text: string; file: string; code: string };
-  readReferral(asked: ReferralToAdmit): { cover: Cover; text: string; patient: string; new: number };
+  readReferral(asked: ReferralToAdmit): { cover: Cover; text: string; patient: string; notice?: string; new: number };
   /** Gives the patient's wristband here. */
   admit(asked: ReferralToAdmit): string;
   /** Gives a JPEG in base 64, or else why not. */

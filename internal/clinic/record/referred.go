@@ -21,6 +21,7 @@ const (
 	FieldCourse     = "referred_order"    // names the Course that an order, a dose or a stop is part of
 	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
 	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
+	FieldFirst      = "referred_first"    // true on an arrival that was written on an empty chart
 )
 
 // Origin names the record at another site that this one is a copy of. It is empty for the site's own records.
@@ -36,6 +37,15 @@ func Original(origin string) string {
 	}
 	return origin
 }
+
+// The suffixes of the origins that are not those of a fact.
+const (
+	Arrival   = "/arrival"   // follows the name of the sender's stay, for a file's details and cover
+	Withdrawn = "/withdrawn" // comes between what was taken off a chart and the record that did so
+)
+
+// OfFile reports whether an origin is that of a file's details or cover, which are the copy of no one record.
+func OfFile(origin string) bool { return strings.HasPrefix(origin[len(Original(origin)):], Arrival) }
 
 // SiteOf gives the part of an origin that names a site.
 func SiteOf(origin string) string {

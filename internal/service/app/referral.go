@@ -60,8 +60,16 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 		return read(entity)
 	}
 	knows := func(wristband string) bool {
-		standing, named := c.judge(patient(wristband), engine)
-		return answered[patient(wristband)] && named && standing == whole && !c.partial(patient(wristband), named)
+		band := patient(wristband)
+		standing, named := c.judge(band, engine)
+		if c.unread || standing != whole || c.partial(band, named) {
+			return false
+		}
+		if serving(engine) {
+			return answered[band] && named
+		}
+		c.askHub([]event.Entity{band})
+		return !c.files().MayHaveMissed(band) && !c.files().Card(band).Met
 	}
 	return referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows}, contents)
 }

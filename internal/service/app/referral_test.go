@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/service/referral"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 // takesIn refers a patient from another site's phone, and gives their wristband here.
@@ -14,7 +15,7 @@ func (a offline) takesIn(from offline, key string) string {
 	return ask[string](a, "admit", asJSON(ReferralToAdmit{File: made.File, Code: made.Code}))
 }
 
-func TestAReferralKeepsItsWristbandOnlyIfTheServerSaysThatIsUnused(t *testing.T) {
+func TestAReferralKeepsItsWristbandOnlyIfThatIsKnownToBeUnused(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		sender := newOffline(t)
 		sender.write("P-7", "register", `"body":{"alias":"Unknown man"}`)
@@ -23,11 +24,14 @@ func TestAReferralKeepsItsWristbandOnlyIfTheServerSaysThatIsUnused(t *testing.T)
 			t.Errorf("with a server, he is %s", key)
 		}
 		w.loseServer()
-		if key := w.amal.takesIn(sender, "P-8"); !strings.HasPrefix(key, "P-8-R") {
-			t.Errorf("with none, she is %s", key)
+		if key := w.amal.takesIn(sender, "P-8"); key != "P-8" {
+			t.Errorf("on a phone that has met every wristband, she is %s", key)
 		}
-		if key := w.amal.takesIn(sender, "P-7"); key != "P-7" {
-			t.Errorf("his second file goes to %s", key)
+		w.bea.cache = memstore.New()
+		w.reopen(&w.bea)
+		sender.write("P-9", "register", `"body":{"alias":"Unknown child"}`)
+		if key := w.bea.takesIn(sender, "P-9"); !strings.HasPrefix(key, "P-9-R") {
+			t.Errorf("on one that cannot tell, the child is %s", key)
 		}
 	})
 }

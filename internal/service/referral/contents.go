@@ -59,6 +59,8 @@ type Contents struct {
 	History []Line `json:"history"`
 	// Merged has all the patient's wristbands at the sender.
 	Merged []string `json:"merged,omitempty"`
+	// Former has those that they had at the sites that they came from.
+	Former []string `json:"former,omitempty"`
 	// ChartLength is how many records the sender's chart had.
 	ChartLength int `json:"chart_length,omitempty"`
 }

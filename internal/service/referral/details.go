@@ -29,6 +29,9 @@ func (w *writer) arrive(ward string) {
 			body["complaint"] = line.draft().Field("complaint")
 		}
 		body["admit"] = true
+		if len(w.here.records) == 0 {
+			body[record.FieldFirst] = true
+		}
 		if !inCare {
 			body["stay"], body["ward"] = stays.New, ward
 		}

@@ -67,9 +67,6 @@ func (l Line) closes() fact {
 	return fact{record.Original(l.Ends), record.KindTask, tasks.KindOf(l.draft())}
 }
 
-// withdrawn is in the origin of a withdrawal, between what it ends and the record that took that off the chart.
-const withdrawn = "/withdrawn"
-
 // withdraws reports whether a line says that a site has taken a record off the patient's chart.
 func (l Line) withdraws() bool { return l.Kind == record.KindCorrection }
 
@@ -79,7 +76,7 @@ func isWithdrawal(r *record.Record) bool {
 
 // withdrawer gives the site that made the withdrawal with an origin. Unless that says otherwise, it is the original's own.
 func withdrawer(origin string) siteID {
-	_, by, _ := strings.Cut(origin, withdrawn+"/")
+	_, by, _ := strings.Cut(origin, record.Withdrawn+"/")
 	return siteID(record.SiteOf(cmp.Or(by, origin)))
 }
 
@@ -124,16 +121,3 @@ func newIndex(site siteID, records record.History) index {
 }
 
 func (x index) stands(f fact) bool { return slices.ContainsFunc(x.facts[f], (*record.Record).Stands) }
-
-// describesFile reports whether a record holds a file's details or its cover, and so is the copy of no one record.
-func describesFile(r *record.Record) bool {
-	return r.Origin() != "" && (r.Kind == record.KindRegister || r.Kind == record.KindReferralReceived)
-}
-
-// ofFile reports whether an origin is that of such a record.
-func ofFile(origin string) bool {
-	return strings.HasPrefix(origin, record.Original(origin)+arrivalSuffix)
-}
-
-// arrivalSuffix follows the name of the sender's stay in the origins of a file's details and cover.
-const arrivalSuffix = "/arrival"

@@ -148,7 +148,12 @@ func (g *gatherer) addLetter() {
 
 func (g *gatherer) addArrival() {
 	p := g.patient
-	g.Arrival = Line{Origin: g.id.origin(p.Stay) + arrivalSuffix, Kind: record.KindRegister, Body: bodyOf(detailsOf(p.Identity))}
+	g.Arrival = Line{Origin: g.id.origin(p.Stay) + record.Arrival, Kind: record.KindRegister, Body: bodyOf(detailsOf(p.Identity))}
+	for _, cover := range record.History(p.Timeline).Of(record.KindReferralReceived) {
+		for _, key := range append(cover.Get(fieldWristbands).Array(), cover.Get("wristband").Array()...) {
+			g.Former = record.Head(appendNew(g.Former, key.Str), mostWristbands)
+		}
+	}
 	for _, r := range g.ofKind(record.KindRegister) {
 		g.Arrival.Saw = append(g.Arrival.Saw, cmp.Or(r.Origin(), g.id.origin(r.ID)))
 	}
@@ -158,7 +163,7 @@ func (g *gatherer) addArrival() {
 func (g *gatherer) line(r *record.Record) Line {
 	by := cmp.Or(r.Field("by"), record.Site(g.site).AuthorOf(r.ID))
 	origin := g.id.abroad(r.Identity())
-	if ofFile(r.Origin()) {
+	if record.OfFile(r.Origin()) {
 		origin = r.Origin()
 	}
 	return Line{Origin: origin, Kind: r.Kind, At: r.At(), By: by, Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body}

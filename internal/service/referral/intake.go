@@ -112,8 +112,11 @@ func (in *Intake) readCharts(site clinic.Site) error {
 	return err
 }
 
-// fieldChartLength is where the record of a cover keeps its file's ChartLength.
-const fieldChartLength = "chart_length"
+// The fields in which the record of a cover keeps more of its file.
+const (
+	fieldChartLength = "chart_length"
+	fieldWristbands  = "wristbands"
+)
 
 // precedes reports whether the file is older than the one whose cover is given, and from the same site. The sender's clock
 // may have been put right between the two, so it is believed only if the chart has not grown.

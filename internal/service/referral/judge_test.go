@@ -73,7 +73,7 @@ func (j *journey) step() {
 	j.wait(drawn(j, 0, time.Minute, 20*time.Minute))
 	p := h.chart(key)
 	write := func(kind, body string, args ...any) {
-		j.steps = append(j.steps, fmt.Sprintln(h.server.SiteName, key, kind, fmt.Sprintf(body, args...), j.write(h, key, kind, body, args...)))
+		j.steps = append(j.steps, fmt.Sprintf("%s %s %s %s %s", h.server.SiteName, key, kind, fmt.Sprintf(body, args...), j.write(h, key, kind, body, args...)))
 	}
 	switch choice := j.random.IntN(16); {
 	case choice < 5:

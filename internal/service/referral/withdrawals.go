@@ -22,13 +22,17 @@ func (g *gatherer) addWithdrawals() error {
 	withdraw := func(ends string, by event.ID, why string) {
 		if !named[ends] {
 			named[ends] = true
-			origin := ends + withdrawn + "/" + g.id.origin(by)
+			origin := ends + record.Withdrawn + "/" + g.id.origin(by)
 			g.History = append(g.History, Line{Origin: origin, Kind: record.KindCorrection, Body: bodyOf(fields{"why": why}), Ends: ends})
 		}
 	}
 	takenOff := func(r *record.Record, by event.ID, why string) {
-		repeat := r.Origin() != "" && here.stands(factsIn(g.id.original(r), r)[0])
-		if !repeat && !isWithdrawal(r) && !ofFile(r.Origin()) && (r.Movable() || r.Stops()) {
+		f := factsIn(g.id.original(r), r)[0]
+		repeat := r.Origin() != "" && here.stands(f)
+		if last := here.facts[f].Last(); r == last && (r.Kind == record.KindTask || r.Kind == record.KindTriage) {
+			repeat = false // what stands is an earlier stay's
+		}
+		if !repeat && !isWithdrawal(r) && !record.OfFile(r.Origin()) && (r.Movable() || r.Stops()) {
 			withdraw(g.id.abroad(r.Identity()), by, why)
 		}
 	}

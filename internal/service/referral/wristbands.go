@@ -18,7 +18,7 @@ const mostWristbands = 48
 // A placing says which chart a file goes on.
 type placing struct {
 	chart   *clinic.Patient
-	twins   []*clinic.Patient // other charts of the same patient, and an unused wristband of theirs, to be merged into it
+	twins   []*clinic.Patient // other charts of the same patient, and unused wristbands of theirs, to be merged into it
 	wearers []*clinic.Patient // charts in care that one of the patient's wristbands opens, and that stay apart
 	notice  phrase.Phrase     // why the chart has not the sender's wristband
 }
@@ -35,7 +35,7 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 	if err != nil {
 		return at, err
 	}
-	free := worn.Records == 0 && to.Knows(worn.Key)
+	free := worn.Records == 0 && (worn.Key != unmarked(worn.Key) || to.Knows(worn.Key))
 	switch {
 	case len(theirs) > 0:
 		at.chart = theirs[max(slices.IndexFunc(theirs, (*clinic.Patient).InCare), 0)]
@@ -48,9 +48,6 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 			} else if twin != at.chart {
 				at.twins = append(at.twins, twin)
 			}
-		}
-		if free {
-			at.twins = append(at.twins, worn)
 		}
 		at.notice = phrase.When(keyOfChart(at.chart) != worn.Key, phrase.Say("referral.knownAs", "ours", keyOfChart(at.chart)))
 	case free:
@@ -68,7 +65,41 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 		return slices.ContainsFunc(c.worn(), func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
 	}
 	at.wearers = slices.DeleteFunc(others, func(p *clinic.Patient) bool { return !p.InCare() || !slices.ContainsFunc(p.Keys, wears) })
-	return at, nil
+	links, err := to.links(c, append(slices.Clone(at.twins), at.chart))
+	at.twins = append(at.twins, links...)
+	return at, err
+}
+
+// links gives an empty chart for each of the patient's other wristbands, so that scanning one, or a file that knows only that
+// one, leads to their chart. It has a mark unless they wear the wristband and nobody here does.
+func (to Receiver) links(c Contents, charts []*clinic.Patient) (links []*clinic.Patient, _ error) {
+	linked := map[string]bool{}
+	note := func(p *clinic.Patient) {
+		for _, key := range append(slices.Clone(p.Keys), p.Key) {
+			linked[record.KeyOf(key)] = true
+		}
+	}
+	for _, p := range charts {
+		note(p)
+	}
+	worn, home := c.worn(), c.home()
+	for _, key := range c.everWorn() {
+		for _, link := range []string{key, marked(unmarked(key), home)} {
+			if linked[record.KeyOf(link)] {
+				break
+			}
+			p, err := to.Site.Patient(link)
+			if err != nil {
+				return nil, err
+			}
+			if p.Records == 0 && (link != unmarked(link) || slices.Contains(worn, link) && to.Knows(link)) {
+				links = append(links, p)
+				note(p)
+				break
+			}
+		}
+	}
+	return links, nil
 }
 
 // parted reports whether staff here have made two patients of two charts, by a split or by undoing a merge.
@@ -182,26 +213,35 @@ func (c Contents) worn() []string {
 	return appendNew([]string{c.Cover.Wristband}, record.Head(c.Merged, mostWristbands)...)
 }
 
-// spareWristbands have the mark of the site that first registered the patient, which every later sender knows.
-func (c Contents) spareWristbands() []string {
+// everWorn gives those at earlier sites too.
+func (c Contents) everWorn() []string {
+	return appendNew(c.worn(), record.Head(c.Former, mostWristbands)...)
+}
+
+// home gives the site that first registered the patient. A wristband gets its mark, which every later sender knows.
+func (c Contents) home() string {
 	first := c.Arrival
 	for _, l := range c.History {
 		if l.Kind == record.KindRegister && (first.At == 0 || l.At < first.At) {
 			first = l
 		}
 	}
-	key := marked(unmarked(c.Cover.Wristband), record.SiteOf(first.Origin))
+	return record.SiteOf(first.Origin)
+}
+
+func (c Contents) spareWristbands() []string {
+	key := marked(unmarked(c.Cover.Wristband), c.home())
 	return []string{key, key + "2", key + "3"}
 }
 
 // Wristbands gives the keys that the patient may have at the receiver, the likeliest first: each of their own, without
 // marks, and with that of each site where they have been.
 func (c Contents) Wristbands() []string {
-	var sites []string
+	sites := []string{c.home()}
 	for _, l := range c.lines() {
 		sites = record.Head(appendNew(sites, record.SiteOf(l.Origin)), mostWristbands)
 	}
-	own := c.worn()
+	own := c.everWorn()
 	for _, key := range own {
 		own = appendNew(own, unmarked(key))
 	}

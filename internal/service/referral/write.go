@@ -114,7 +114,7 @@ func (w *writer) pointWearersHere(carer string) {
 // takeHistory closes the tasks that a line closes. Any other line is kept to be read, unless it can be already.
 func (w *writer) takeHistory(l Line) {
 	original := record.Original(l.Origin)
-	counted := slices.ContainsFunc(w.here.facts[fact{original: original, kind: l.Kind}], func(r *record.Record) bool { return !describesFile(r) })
+	counted := slices.ContainsFunc(w.here.facts[fact{original: original, kind: l.Kind}], func(r *record.Record) bool { return !record.OfFile(r.Origin()) })
 	if open := w.openTasks(l.closes()); l.Kind == record.KindTask && !counted && len(open) > 0 {
 		for _, task := range open {
 			body := w.asOwn(l)
@@ -130,9 +130,9 @@ func (w *writer) takeHistory(l Line) {
 		known = known || withdrawer(l.Origin) == w.site || slices.ContainsFunc(w.here.withdrawals[original], func(r *record.Record) bool {
 			return withdrawer(r.Origin()) == withdrawer(l.Origin) && w.site.abroad(r.Field(record.FieldEnds)) == l.Ends
 		})
-	case !ofFile(l.Origin):
+	case !record.OfFile(l.Origin):
 		known = known || counted || slices.ContainsFunc(w.here.facts[fact{original: original, kind: record.KindReferred}], func(r *record.Record) bool {
-			return !ofFile(r.Origin()) && r.Field("kind") == l.Kind
+			return !record.OfFile(r.Origin()) && r.Field("kind") == l.Kind
 		}) || l.Origin != original && len(w.here.facts[l.fact()]) > 0
 	}
 	if known || w.elsewhere[original] && !l.withdraws() {
@@ -215,7 +215,7 @@ func (w *writer) undone(original string) record.History {
 func (w *writer) undoWithdrawals() {
 	met := map[string]bool{}
 	for _, l := range w.contents.lines() {
-		if original := record.Original(l.Origin); !l.withdraws() && !ofFile(l.Origin) && !met[original] {
+		if original := record.Original(l.Origin); !l.withdraws() && !record.OfFile(l.Origin) && !met[original] {
 			met[original] = true
 			for _, r := range w.undone(original) {
 				w.write(record.KindCorrection, fields{"target": r.ID, record.FieldOriginSite: w.Cover.From})
@@ -243,6 +243,7 @@ func (w *writer) writeCover(carer string) {
 	text, err := json.Marshal(cover)
 	w.err = errors.Join(w.err, err)
 	body := fields{record.FieldOrigin: w.contents.coverOrigin(), "by": carer, fieldChartLength: int64(w.contents.ChartLength)}
+	body[fieldWristbands] = w.contents.everWorn()
 	for name, value := range gjson.ParseBytes(text).Map() {
 		body[name] = json.RawMessage(value.Raw)
 	}
