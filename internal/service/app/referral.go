@@ -62,11 +62,11 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 	knows := func(wristband string) bool {
 		band := patient(wristband)
 		standing, named := c.judge(band, engine)
-		if c.unread || standing != whole || c.partial(band, named) {
+		if c.unread || standing != whole {
 			return false
 		}
 		if serving(engine) {
-			return answered[band] && named
+			return answered[band] && named && !c.partial(band, named)
 		}
 		c.askHub([]event.Entity{band})
 		return !c.files().MayHaveMissed(band) && !c.files().Card(band).Met

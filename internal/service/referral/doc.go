@@ -6,9 +6,14 @@
 //  1. A file holds no record that is, or may be, another patient's. It holds no corrected record and no restricted note.
 //  2. A file says that it is complete only if its sender knew of nothing that it lacks.
 //  3. Nothing is written until the whole file has been decrypted and its signature checked.
-//  4. Each record that is taken in names its origin, and is written once however many files bring it.
+//  4. Each record that is taken in names its origin. A fact counts once however many files bring it, by whatever way.
 //  5. A file never opens an order, and none of its records goes on another chart that has the same wristband number.
-//     If that chart is in care, it gets one task, which names the referred patient's chart.
+//     If that chart is in care, it gets one task, which names the referred patient's chart. A wristband is unused only if
+//     the receiver knows that.
+//  6. A file is the sender's state. Only its newest admits the patient, changes details or offers orders.
+//  7. What a file brings replaces only what its author had seen.
+//
+// gather.go makes a file. wristbands.go finds the patient's chart, facts.go says what that has, and write.go records the difference.
 //
 // # The file
 //
