@@ -28,12 +28,13 @@ func (g *gatherer) addDoses(table *drugs.Table) {
 	rates := map[event.ID]string{} // of each running infusion
 	for _, d := range p.Doses {
 		o, r := orders[d.Order], g.own[d.ID]
-		if o.Shape != drugs.Infusion { // whose amount is the whole bag's
+		switch {
+		case o.Shape != drugs.Infusion: // whose amount is the whole bag's
 			d.Dose = cmp.Or(d.Dose, o.Dose)
-		} else if d.Given {
+		case d.Given:
 			d.Rate = cmp.Or(d.Rate, rates[o.ID], o.Rate)
 			rates[o.ID] = d.Rate
-		} else {
+		default:
 			delete(rates, o.ID)
 		}
 		recent := d.At > g.Cover.Made-(24*time.Hour).Milliseconds()

@@ -111,7 +111,7 @@ func parted(a, b *clinic.Patient) bool {
 func (to Receiver) search(c Contents) (theirs, others []*clinic.Patient, _ error) {
 	isTheirs := c.recogniser(idOf(to.Key))
 	keys, met := c.Wristbands(), map[string]bool{}
-	for i := 0; i < min(len(keys), 2*mostWristbands); i++ {
+	for i := 0; i < len(keys) && i < 2*mostWristbands; i++ { // the list grows
 		p, err := to.Site.Patient(keys[i])
 		if err != nil {
 			return nil, nil, err
