@@ -20,6 +20,7 @@ func (l *List) fileDoses() {
 			d.Order, d.named = filing.Ref("order"), true
 		}
 		candidates := l.findOrder(d, similar)
+		d.named = d.named || d.order == nil && len(candidates) == 0 && d.wasUnscheduled()
 		for _, o := range candidates {
 			d.CouldBe = append(d.CouldBe, o.ID)
 			o.unfiled = append(o.unfiled, d)
@@ -68,6 +69,10 @@ func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*ord
 	d.order = l.byID[d.Order]
 	d.name = l.table.drug(d.asOrdered().Drug)
 	if d.named || d.name.key == "" {
+		return nil
+	}
+	if o := l.continuing(d); o != nil {
+		d.order, d.Order = o, o.ID
 		return nil
 	}
 	if _, known := similar[d.name]; !known {
@@ -132,7 +137,7 @@ func (l *List) fitOf(d *dose, o *order) fit {
 	outsidePeriod := o.StartsAt > d.At+max(o.interval()/2, onTime) || o.EndsAt != 0 && o.EndsAt <= d.At
 	otherManner := d.Rate != "" && o.Rate == "" || d.Rate == "" && o.Shape == Infusion // one is a bolus, and the other is not
 	switch {
-	case route == differ:
+	case route == differ || d.ofAnotherCourse(o):
 		return noFit
 	case route == mayAgree || tooEarly || outsidePeriod || d.name.key != o.drugKey || otherManner:
 		return nearFit
