@@ -35,12 +35,8 @@ func (s *site) nursesShareAChart() {
 		func() { s.appIsRestored(nurses[1]) },
 	} {
 		s.seeItDue(nurses)
-		// A phone passes on only its last 16 saved writes, which at this load is less than a sync period. An app that lacks
-		// an earlier one rightly doubts every dose, so the other phones rest until the apps have synced.
-		s.quiet()
-		time.Sleep(9 * time.Second) // an open app syncs every 4 s
+		s.pause(6 * time.Second)
 		s.beginOutage()
-		s.busy()
 		s.seeItDue(nurses)
 		trouble()
 		s.serve(v)

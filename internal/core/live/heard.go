@@ -35,10 +35,13 @@ func (v *View) Heard(phone event.PhoneID) (_ Heard, ok bool) {
 	return Heard{Ago: v.clock - h.at, Unposted: h.unposted}, ok
 }
 
-// Unposted is the last position that any heard phone has saved, and does not post. An app whose charts do not reach it was
-// behind when the server went, and may lack a record on any chart.
+// Unposted is the last position that any heard phone has saved, and does not post, or that a hub knows to be settled.
+// An app whose charts do not reach it was behind when the server went, and may lack a record on any chart.
 func (v *View) Unposted() event.Position {
 	last := v.unposted
+	if settled := v.cfg.Phone.Settled(); v.hub && last.Before(settled) {
+		last = settled
+	}
 	for phone, h := range v.heard {
 		if last.Before(h.unposted) && h.unposted != never && (phone != v.cfg.Self || v.hub) {
 			last = h.unposted

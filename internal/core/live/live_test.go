@@ -181,3 +181,5 @@ func TestTwoFullTopicsThatWereTrimmedApartCostLittleToCompare(t *testing.T) {
 		t.Errorf("%d posts are sent again", len(sent))
 	}
 }
+
+func (*bench) Settled() event.Position { return event.Position{} }

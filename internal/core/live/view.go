@@ -30,6 +30,8 @@ type Phone interface {
 	OwnWrite(event.ID) (e event.Event, ok bool)
 	// LastSaved gives the last few writes that became safe, and the highest position of those before them.
 	LastSaved() (writes []event.Event, before event.Position)
+	// Settled is a position that the last server had long enough for every open app to reach.
+	Settled() event.Position
 }
 
 // A Link numbers one connection to another phone.

@@ -12,6 +12,8 @@ const (
 	discoverPerPhone = 30 * time.Millisecond
 	// An acting hub looks this often for another group to merge with.
 	discoverEvery = 30 * time.Second
+	// A phone with just one hub looks as often, and so much less for each phone of the site.
+	recheckPerPhone = time.Second
 )
 
 // discovery paces the search for hubs on the local network.
@@ -19,6 +21,7 @@ type discovery struct {
 	searching bool
 	asked     bool // this search has gone to the network
 	due, gap  time.Duration
+	recheckAt time.Duration // when a phone with just one hub next searches; zero for any other
 }
 
 // Advertises reports whether the phone should answer a search for hubs. One that is linked to better hubs leaves it to them.
@@ -53,10 +56,11 @@ func (m *Mesh) countHubs() (linked, better int) {
 func (m *Mesh) considerDiscovery() {
 	d := &m.discovery
 	if !m.serverless() {
-		d.searching = false
+		d.searching, d.recheckAt = false, 0
 		return
 	}
 	linked, better := m.countHubs()
+	m.recheckOnlyHub(linked == 1 && !d.searching)
 	switch {
 	case better > 0 && !m.author.stuck, linked == 0 && m.hopeful():
 		d.searching = false
@@ -70,5 +74,19 @@ func (m *Mesh) considerDiscovery() {
 			d.gap = discoverEvery
 		}
 		d.due = m.now + d.gap
+	}
+}
+
+// recheckOnlyHub has a phone with one hub search now and then. That hub may have been revoked without either's knowing,
+// and every other group then refuses it.
+func (m *Mesh) recheckOnlyHub(only bool) {
+	d := &m.discovery
+	switch every := discoverEvery + time.Duration(m.cfg.Roster.Size())*recheckPerPhone; {
+	case !only:
+		d.recheckAt = 0
+	case d.recheckAt == 0:
+		d.recheckAt = m.now + every/2 + m.spread(every/2)
+	case m.now >= d.recheckAt:
+		m.out.Discover, d.recheckAt = true, m.now+every
 	}
 }

@@ -183,3 +183,5 @@ func FuzzMember(f *testing.F) {
 		}
 	})
 }
+
+func (*bench) Settled() event.Position { return event.Position{} }

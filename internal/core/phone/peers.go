@@ -40,6 +40,7 @@ func (p *Phone) drainMesh(now clock.Now) {
 	revoked := self.Revoked || p.link != nil && p.link.revoked
 	if p.served(now) {
 		p.outbox.saved.expire(p.SiteTime(now))
+		p.noteSettled(now)
 	}
 	var copied stretch.Ranges
 	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{

@@ -102,6 +102,7 @@ type Phone struct {
 	lockedAt    int64 // when the carried writes were last looked over for old ones, by the wall clock
 	charts      *charts
 	remnants    remnants
+	settled     settled
 	recall      recall
 	accessLog   accessLog
 	role        role

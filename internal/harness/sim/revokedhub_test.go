@@ -1,12 +1,9 @@
 package sim_test
 
 import (
-	"errors"
 	"testing"
 
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/harness/sim"
-	"lifeboat/internal/harness/sim/check"
 )
 
 // Phone 1 restarts, and so misses the revocation of phone 6. With this seed, that is the only hub that it dials.
@@ -19,9 +16,7 @@ views_settle
 `
 
 func TestAPhoneWhoseOnlyHubIsRevokedFindsTheOthers(t *testing.T) {
-	_, err := sim.Play(revokedHubStory, nil)
-	if err != nil && !errors.Is(err, check.ErrWaited) {
+	if _, err := sim.Play(revokedHubStory, nil); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "N597", err == nil, "%v", err)
 }

@@ -67,7 +67,7 @@ func (a *App) subscribe() {
 			}
 		}
 	}
-	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards))) {
+	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards)), a.visitorsOf(slices.Collect(maps.Keys(charts)))) {
 		sub.Phones = append(sub.Phones, member.Phone)
 		sub.Topics = append(sub.Topics, topics.TriagesBy(member.Phone))
 	}

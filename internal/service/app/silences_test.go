@@ -13,9 +13,13 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/english"
 )
@@ -213,7 +217,8 @@ func TestAnAppThatLacksALeaversDoseSaysSo(t *testing.T) {
 			w.stop()
 			w.reopen(&w.bea)
 			w.bea.use(30*time.Second, onScreen)
-			if said := english.Of(w.bea.wantDue(drugs.DueUnknown).Lacks); !strings.Contains(said, "lacks records that were saved between") {
+			w.bea.wantOnBoard(0, 1)
+			if said := english.Of(w.bea.chartOf("P-1").Lacks); !strings.Contains(said, "lacks records that were saved between") {
 				t.Errorf("the chart says: %s", said)
 			}
 		})
@@ -303,4 +308,56 @@ func TestDoubtIsRareOnAnOrdinaryDay(t *testing.T) {
 			t.Error("that is not under 1%")
 		}
 	})
+}
+
+func TestWithNoServerAPhoneThatHasWrittenOnTheChartMustBeHeard(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		chen := w.enrol("chen", "theatre")
+		chen.write("P-1", "triage", `"body":{"category":"red"}`)
+		useAll(time.Minute, w.amal, w.bea, chen)
+		w.stop()
+		useAll(30*time.Second, w.amal, w.bea, chen)
+		w.bea.wantDue(drugs.DueYes)
+		chen.Close()
+		w.work(30 * time.Second)
+		w.bea.wantDue(drugs.DueUnknown, "chen")
+	})
+}
+
+func TestAnAppThatWasClosedSaysThatItLacksADoseFromTheAPI(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.bea.Close()
+		w.write(patient("P-1"), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
+		w.amal.use(time.Minute, onScreen)
+		w.stop()
+		w.reopen(&w.bea)
+		w.work(30 * time.Second)
+		w.amal.wantDue(drugs.DueYes)
+		w.bea.wantDue(drugs.DueUnknown)
+	})
+}
+
+func TestADoseFormKnowsAtOnceThatAPhoneHasLeftReach(t *testing.T) {
+	var warning string
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.fitRadio(&w.amal).setReach(false)
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.work(5 * time.Second)
+		warning = w.bea.warningsOf(morphineDose)
+	})
+	knownbug.Expect(t, "R4", warning != "", "a second dose draws no warning")
+}
+
+func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
+	var order drugs.Order
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.hub.Do(func(p *phone.Phone, _ clock.Now) {
+			p.Mesh().View().Topics = func(*event.Event) []post.Topic { return nil }
+		})
+		w.loseServer()
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.work(time.Minute)
+		order = w.bea.chartOf("P-1").Orders[0]
+	})
+	knownbug.Expect(t, "R30", order.LastDose != 0 || order.DueState != drugs.DueYes, "the dose is plainly due")
 }

@@ -65,7 +65,7 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 		}
 	})
 	b.partial = cmp.Or(a.missedSaved(engine), b.partial)
-	b.unheard = a.unheardIn(a.wardsOf(chains), engine)
+	b.unheard = a.unheardIn(a.wardsOf(chains), engine, a.visitorsOf(chains)...)
 	return b
 }
 
@@ -100,9 +100,24 @@ func (a *App) wardsOf(chains []event.Entity) (wards []string) {
 	return wards
 }
 
-// staffOf gives the other devices that serve some wards. A phone of no ward serves them all, and any phone may serve a ward
+// visitorsOf gives the phones, of any ward, that have lately recorded care of a patient on the board.
+func (a *App) visitorsOf(chains []event.Entity) (phones []event.PhoneID) {
+	siteNow := a.siteNow()
+	for _, chain := range chains {
+		if p := a.board.Lines[chain].Patient; p != nil {
+			for phone := range p.Attendants.Phones {
+				if p.Attendants.AttendedBy(phone, siteNow) {
+					phones = append(phones, phone)
+				}
+			}
+		}
+	}
+	return phones
+}
+
+// staffOf gives the other devices that serve some wards, and some visitors. A phone of no ward serves them all, and any phone may serve a ward
 // that has none.
-func (a *App) staffOf(wards []string) (staff []roster.Member) {
+func (a *App) staffOf(wards []string, visitors []event.PhoneID) (staff []roster.Member) {
 	self := a.host.Status().Self
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { staff = slices.Clone(p.Roster().Members()) })
 	staff = slices.DeleteFunc(staff, func(m roster.Member) bool { return !m.Role.Writes() })
@@ -118,13 +133,13 @@ func (a *App) staffOf(wards []string) (staff []roster.Member) {
 		anyone = anyone || !hasPhone
 	}
 	return slices.DeleteFunc(staff, func(m roster.Member) bool {
-		return m.Line == self.Line || m.Revoked || m.WrittenOff || !anyone && !serves[m.Ward]
+		return m.Line == self.Line || m.Revoked || m.WrittenOff || !anyone && !serves[m.Ward] && !slices.Contains(visitors, m.Phone)
 	})
 }
 
 // unheardIn gives the phones of some wards that may have written what this one has not been sent, the last heard first.
-func (a *App) unheardIn(wards []string, engine phone.Status) (unheard []Unheard) {
-	staff, siteNow, asOf, files := a.staffOf(wards), a.siteNow(), a.asOf(engine), a.files()
+func (a *App) unheardIn(wards []string, engine phone.Status, visitors ...event.PhoneID) (unheard []Unheard) {
+	staff, siteNow, asOf, files := a.staffOf(wards, visitors), a.siteNow(), a.asOf(engine), a.files()
 	devices := map[event.PhoneID]int{engine.Self.Phone: 1}
 	for _, member := range staff {
 		devices[member.Phone]++
