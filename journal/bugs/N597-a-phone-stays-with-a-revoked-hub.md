@@ -1,6 +1,6 @@
 # N597. With no server, a phone can stay alone with a revoked hub
 
-**Open.** Found by the soak, at seed 3500073. Its shortest story passed with 60 other seeds.
+Fixed. Found by the soak, at seed 3500073. Its shortest story passed with 60 other seeds.
 
 **It shows** as one phone that hears none of its colleagues, and that they do not hear, for over three minutes. Neither side counts the other as heard, and nothing is lost.
 
@@ -9,6 +9,8 @@ A phone that is linked to a better hub than itself leaves the search for other g
 
 **What ends it.** A server, or a write on that phone: the write cannot get three copies, so the phone searches for itself.
 
-**A likely fix** is that a phone with only one hub searches now and then too. That changes the traffic of a large site's outage, so it needs the drill's figures.
+**Fix.** A phone with only one hub searches now and then too: every 30 s, and a second longer for each phone of the site.
 
-**Test.** `TestAPhoneWhoseOnlyHubIsRevokedFindsTheOthers`, expected to fail.
+**Cost.** Under one more search a second for a whole site, and only while its phones have one hub. The airtime was not measured.
+
+**Test.** `TestAPhoneWhoseOnlyHubIsRevokedFindsTheOthers`, which failed before.
