@@ -37,7 +37,7 @@ test("a shift on the ward", async (t) => {
       events.map(({ body }) => body),
       [
         { name: "Zoë 李", ward: "A", sex: "female", age: "34", admit: true, by: "Amina", stay: "new" },
-        { pulse: 118, temp: 38.5, by: "Amina", stay },
+        { pulse: 118, temp: 38.5, urgent: true, by: "Amina", stay },
         { procedure: "Laparotomy", side: "left", packs_left: 2, by: "Amina", stay },
         { findings: "Packs out", addendum_to: events[2].id, by: "Amina", stay },
         { drug: "morphine", dose: "5 mg", reason: "asleep", given: false, by: "Amina", stay },

@@ -170,7 +170,7 @@ test("doses, numbers and times", async (t) => {
     await a.press("Record");
     await eventually(() => assert.equal(last().every_h, 0.5));
     await a.record("Vitals", { Pulse: "١٢٠", "Temperature °C": "۳۷٫۵" });
-    await eventually(() => assert.deepEqual(last(), { pulse: 120, temp: 37.5, by: "Amina" }));
+    await eventually(() => assert.deepEqual(last(), { pulse: 120, temp: 37.5, urgent: true, by: "Amina" }));
     await a.record("Vitals", { "GCS (3 to 15)": "1" }, "GCS 1 is outside 3 to 15");
     await a.sees("GCS 1 (check)");
     await a.record("Dose", { Drug: "heparin", [amount]: "5.000 IU" }, "could be read as 5 or as 5000");
