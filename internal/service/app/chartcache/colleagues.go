@@ -110,7 +110,8 @@ func (c *Cache) DropUnstamped(entity event.Entity, drop func(event.ID) bool) {
 	if _, readable := c.decoded.charts[entity]; readable && dropped {
 		c.put(c.cards[entity], [][]byte{pack.Deflate(canonical)})
 		c.decoded.drop(entity)
-		if card := c.cards[entity]; canonical == nil && !card.Owed { // all that its card says came from those
+		_, listed := c.list.Find(entity)
+		if card := c.cards[entity]; canonical == nil && (!card.Owed || !listed) { // all that its card says came from those
 			c.unname(card)
 			card.Ward = ""
 		}
