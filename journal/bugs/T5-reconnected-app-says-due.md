@@ -9,6 +9,7 @@ Fixed. An independent tester (a model) found it.
 **Fix.** An old list, a chart that is behind, and a line that has yet to be folded after catching up are reasons too.
 
 **What failed.** Doubting a chart because its board line was stale failed `TestAPhoneThatWasClosedShowsTheServersWardOrSaysWhatItLacks`. Doubting any stale line made a row flicker when its chart was opened.
+The dose form at first warned of any old list, as after a minute in a pocket. It now fetches a new one first (`TestADoseFormFetchesAFreshListBeforeItWarns`).
 
 **Test.** `TestAnAppThatIsBackInReachCallsNoGivenDoseDue`. It fails on 0.7.0.
 

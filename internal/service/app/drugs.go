@@ -2,6 +2,7 @@ package app
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
@@ -73,11 +74,21 @@ func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.P
 		b := c.blindSpotOf(who.Chains, engine)
 		return []phrase.Phrase{phrase.Join(" ", b.partial, c.nameUnheard(b.unheard), mayHaveGiven)}
 	case doubt.Rebuilding:
+		c.renewList(engine)
 		return []phrase.Phrase{dosesNotGathered}
 	case len(doubt.Silences) > 0 && c.mayBeOnUnheardPhone(draft, who.Key, doubt):
 		return []phrase.Phrase{phoneUnheard + " " + mayHaveGiven}
 	}
 	return nil
+}
+
+// renewList has a check wait for the server's list, if the phone's is too old to vouch for a dose.
+func (c *check) renewList(engine phone.Status) {
+	if !c.listed.fresh() && !c.rebuilding(engine) {
+		c.takeList()
+		c.askForList(time.Second)
+		c.waiting = true
+	}
 }
 
 // mayBeOnUnheardPhone reports whether a dose's order, or another of its drug, is in doubt until a silent phone is heard.

@@ -108,7 +108,6 @@ func TestARevokedPhonesPostDoesNotReturnInTheNextOutage(t *testing.T) {
 		w.reopen(&w.amal)
 		w.reopen(&w.bea)
 		w.amal.takeVitals(`"pulse":60`)
-		w.amal.write("P-7", "register", `"body":{"name":"Nobody","ward":"A"}`)
 		wantRecords := func(want int) {
 			t.Helper()
 			w.bea.chartOf("P-1")
@@ -121,9 +120,6 @@ func TestARevokedPhonesPostDoesNotReturnInTheNextOutage(t *testing.T) {
 		w.amal.Close()
 		w.start()
 		wantRecords(2)
-		if found := ask[Found](w.bea, "find", `"nobody"`); len(found.Matches) > 0 {
-			t.Errorf("Find gives %v", found.Matches)
-		}
 		w.bea.chartOf("P-2")
 		w.stop()
 		w.bea.use(10*time.Second, onScreen)

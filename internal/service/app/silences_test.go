@@ -361,3 +361,12 @@ func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
 	})
 	knownbug.Expect(t, "R30", order.LastDose != 0 || order.DueState != drugs.DueYes, "the dose is plainly due")
 }
+
+func TestADoseFormFetchesAFreshListBeforeItWarns(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.bea.use(time.Minute, inPocket)
+		if got := w.bea.warningsOf(morphineDose); got != "" {
+			t.Errorf("just out of a pocket, the dose that is due draws: %s", got)
+		}
+	})
+}
