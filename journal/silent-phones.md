@@ -24,7 +24,7 @@ An outage is two or more links that are lost together with nobody else heard, or
 | 0.7.0 | 0 of 594 | 0 of 720 |
 | Now | 6 of 594 | 6 of 720 |
 
-That is 0.9% in all: one ward's six patients in one sample. The rate is the share of time for which some phone of a ward is out of reach in use, so it depends on the site's Wi-Fi. The test's one minute is a guess, and two would pass 1%.
+That is 0.9% in all: one ward's six patients in one sample. The rate is the share of time for which some phone of a ward is out of reach in use, so it depends on the site's Wi-Fi. The test's one minute is a guess, and two would exceed 1%.
 
 **What cannot be known.** A phone that was put away and is then used out of reach sends just what one that went home sends: nothing.
 

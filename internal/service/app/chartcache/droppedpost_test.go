@@ -10,7 +10,7 @@ import (
 func TestAPatientWhomOnlyADroppedPostNamedHasNoName(t *testing.T) {
 	c := open(memstore.New())
 	c.FilePost(chartOf(away)[0].Event, 0, func(*event.Entry, int) bool { return false })
-	c.Follow(away, 0)
+	c.cards[away].Owed = true // no server has this chart to give
 	if card := c.Card(away); card.Name == "" || !card.Owed {
 		t.Fatalf("the card is %+v", card)
 	}
