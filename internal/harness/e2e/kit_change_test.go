@@ -113,6 +113,7 @@ func TestAChangedKitRebuildsTheSiteAndTheOldOneMakesNoServer(t *testing.T) {
 	if st := thief.status(); st.Events != 0 || st.Stamping {
 		t.Errorf("the old kit's server has %+v", st)
 	}
+	eventually(t, "it says why it waits", func() bool { return strings.Contains(thief.statusField("role.warnings").Raw, "has been replaced") })
 	thief.kill()
 
 	second := site.serve("second", first.address(), "--kit", site.kit+".print.txt")

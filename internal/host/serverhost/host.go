@@ -132,7 +132,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
 	h.restarting, h.restart = context.WithCancelCause(context.Background())
 	var err error
-	h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk)
+	h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk, checkKitByRoster)
 	if err != nil {
 		return nil, err
 	}
@@ -161,6 +161,7 @@ func (h *Host) useDisk() {
 		h.store.Store = h.cfg.WrapStore(h.folder.Store)
 	}
 	h.dealer = h.folder.Identity.Dealer()
+	h.rehearsals.update(func(state *Rehearsals) { h.folder.LoadRehearsals(state) })
 	h.usb = h.newKeeper()
 	h.waiting.Store(h.standsBy())
 	h.peers = peer.NewWatcher(peer.Config{

@@ -2,10 +2,15 @@ package serverhost
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store"
 )
 
 // A NewKit ends Run when the server is to take up a later kit. Its caller must then open the folder again, with that kit.
@@ -16,6 +21,14 @@ func (NewKit) Error() string { return "the server is starting again with its new
 
 // TakeUpKit has Run end with NewKit.
 func (h *Host) TakeUpKit(k *kit.Kit) { h.restart(NewKit{k}) }
+
+// checkKitByRoster is a folder.KitCheck.
+func checkKitByRoster(records store.Store, k *kit.Kit) error {
+	if roster.OfAnotherSite(records, k.Site()) { // any key opens a store of 0.6.0, which is not encrypted
+		return errors.New("it belongs to another site; if the kit is the right one, give it an empty folder")
+	}
+	return roster.Load(records, k.Site()).CheckNextKit(k.Lineage())
+}
 
 // untilNewKit is a context that also ends at TakeUpKit.
 func (h *Host) untilNewKit(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -29,12 +42,23 @@ func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 	switch {
 	case status == nil:
 		return nil
+	case status.Ended:
+		return []string{"This server's kit ended when the server that issued it was revoked, so phones refuse it. " +
+			"Start a replacement in an empty folder with the old kit, and begin the change again."}
 	case !status.InForce:
 		return []string{"The change of kit is not finished, or no phone has told this server that it is, so the old kit may still make a server. " +
 			"Finish it with the new kit, in the console or with `lifeboat kit change`."}
 	case len(status.Lagging) > 0:
 		warnings = append(warnings, fmt.Sprintf("Phones that may still trust the old kit: %d. Open the app on each, and if it stays listed, type the code %s there.",
 			len(status.Lagging), status.Code))
+	}
+	if len(status.Leaked) > 0 {
+		warnings = append(warnings, "These phones were given the new kit's keys before their revocation was heard of, so change the kit again: "+
+			strings.Join(status.Leaked, ", ")+".")
+	}
+	if status.Twice {
+		warnings = append(warnings, fmt.Sprintf("Two kits were made with the code %s, and only kit number %d can replace this server. "+
+			"Test each copy with `lifeboat kit check --data`, or change the kit again.", status.Code, status.Changes+1))
 	}
 	if h.earlierKitOpensDisk() {
 		warnings = append(warnings, "The old kit can still open this server's disk. That ends once the records are encrypted again, and "+
@@ -44,5 +68,5 @@ func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 }
 
 func (h *Host) earlierKitOpensDisk() bool {
-	return h.folder.EarlierSecretsUnlock() || h.folder.Store.Rekeying()
+	return h.folder.Lock() == unlock.EveryKit || h.folder.Store.Rekeying()
 }

@@ -44,6 +44,8 @@ func (p *progressLog) review(s *server.Server, endedLinks int) {
 	p.last = now
 	if len(now.Phones) == 0 && !now.Stamping {
 		p.explainWait(endedLinks)
+	} else {
+		p.waitingFor = ""
 	}
 }
 
@@ -75,7 +77,7 @@ func (p *progressLog) explainWait(endedLinks int) {
 	case p.otherRelease != "":
 		p.mismatchedLinks = endedLinks
 	case endedLinks-p.mismatchedLinks >= refusalsToWorry:
-		why = "phones reach this server and leave at once: this may be the wrong kit, another site's"
+		why = "phones reach this server and leave at once: this may be the wrong kit, another site's or one that has been replaced"
 	case time.Since(p.began) > waitToWorry:
 		why = "no phone has come: phones look at the old server's address, at a spare's, and by mDNS"
 	}

@@ -8,11 +8,14 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/usbcopy"
+	"lifeboat/internal/model/unlock"
 )
 
 func TestEachLossOfProtectionIsNamed(t *testing.T) {
 	noon := time.Unix(1_800_000_000, 0)
-	standby := func(state server.StandbyState) []server.Standby { return []server.Standby{{State: state, Tried: noon}} }
+	standby := func(state server.StandbyState) []server.Standby {
+		return []server.Standby{{State: state, Tried: noon, Lock: unlock.OwnKit}}
+	}
 	ready := standby(server.StandbyReady)
 	for name, c := range map[string]struct {
 		safeguards
