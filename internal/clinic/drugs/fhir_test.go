@@ -32,3 +32,14 @@ func TestAHazardIsRaisedWhereverFHIRNamesTheSubstance(t *testing.T) {
 		w.expect(allergy, w.alerts(), "allergy")
 	}
 }
+
+func TestAFHIROrderThatIsSentAgainReplacesItself(t *testing.T) {
+	const request = `{"resourceType":"MedicationRequest","id":%q,"status":%q,"medicationCodeableConcept":{"text":%q}}`
+	w := newWard(t)
+	w.write("drug_order", request, "rx1", "active", "enoxaparin")
+	w.write("drug_order", request, "rx2", "stopped", "enoxaparin")
+	w.write("drug_order", request, "rx1", "stopped", "morphine")
+	w.expect("due after other resources were stopped", len(w.chart().Due), 1)
+	w.write("drug_order", request, "rx1", "stopped", "enoxaparin")
+	w.expect("due after its own stop", len(w.chart().Due), 0)
+}

@@ -76,6 +76,7 @@ func Fold(c Chart, table *Table) *List {
 	l := &List{chart: c, table: table, byID: map[event.ID]*order{}, given: map[string][]*dose{}, matches: map[*name][]allergy{}}
 	l.readAllergies()
 	l.readOrders()
+	l.replaceVersions()
 	l.endOrders()
 	l.readDoses()
 	l.fileDoses()
