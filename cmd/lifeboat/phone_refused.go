@@ -18,13 +18,14 @@ func settleRefused(engine *phone.Phone, dismiss []string, log *slog.Logger) erro
 		}
 	}
 	for _, w := range refused {
-		if slices.Contains(dismiss, w.Event.ID.String()) {
+		switch {
+		case slices.Contains(dismiss, w.Event.ID.String()):
 			engine.Dismiss(w.Event.ID)
-		} else if w.Verdict == phone.Held {
+		case w.Verdict == phone.Held:
 			log.Warn("a write is held for review; this phone keeps it until an operator accepts or rejects it", "id", w.ID)
-		} else if w.Verdict == phone.Rejected && !w.Dismissed {
+		case w.Verdict == phone.Rejected && !w.Dismissed:
 			log.Warn("a write was rejected under review; run with --dismiss ID once that is dealt with", "id", w.ID)
-		} else if !w.Dismissed {
+		case !w.Dismissed:
 			log.Warn("a refused write is only on this phone; record it again, and then run with --dismiss ID", "id", w.Event.ID, "reason", w.Reason)
 		}
 	}

@@ -12,12 +12,13 @@ import (
 
 func TestAChartSaysThatItsBloodCouldNotBeChecked(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 4, server.Config{PageSize: 4})
+	s := newSite(t, 4, server.Config{PageSize: 4, NoCustody: true})
 	s.write(0, `{"type":"blood_unit","key":"WBB-1-RC","kind":"blood_receive","body":{"group":"A+","product":"red_cells"}}`)
 	s.write(0, slices.Repeat([]string{line("old", "note", `{}`)}, 3)...)
 	s.syncAll()
 	s.write(1, line("P-1", "register", `{"admit":true,"blood_group":"O+"}`), line("P-2", "register", `{"admit":true}`),
 		`{"type":"patient","key":"P-1","kind":"transfusion","also":[{"type":"blood_unit","key":"WBB-1-RC"}],"body":{}}`)
+	s.syncAll()
 	s.await(v1+"status", fields{"events": "7", "unsafe": "0"})
 	s.await(v1+"charts/patient/P-1", fields{"partial": "false", "patient.alerts": "mismatch"})
 	s.eventually(func() (waiting string) {
