@@ -205,7 +205,7 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 		a.behind.losses.noteEntry(e)
 	}
 	a.others.touch(entity)
-	if a.open.touch(entity, e) || entity.Type == pictureType {
+	if a.open.touch(entity, a.unlessOwn(e)) || entity.Type == pictureType {
 		a.version++
 	}
 	switch {

@@ -103,6 +103,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.picture))
 	case "unit":
 		return call(argument, sure(a.unitChart))
+	case "shown":
+		return call(argument, sure(a.noteShown))
 	case "dismiss":
 		return call(argument, sure(a.dismiss))
 	case "checkWard":

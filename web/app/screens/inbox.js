@@ -46,7 +46,9 @@ function card(notice) {
       button(t("inbox.open"), () => open(screen(entity.key))),
       alert?.hazard
         ? decideButton(alert)
-        : !notice.held && !(alert && isToSort(alert)) && button(t("inbox.acknowledge"), () => acknowledge(notice, form)),
+        : !notice.held &&
+            !(alert && isToSort(alert)) &&
+            button(t("inbox.acknowledge"), () => acknowledge(notice, form)),
     ),
   );
 }
