@@ -195,7 +195,7 @@ export interface Order {
   unchecked?: boolean;
   allergy?: string;
   due_state: "yes" | "no" | "unknown";
-  unknown_why?: "lost" | "offline" | "rebuilding" | "unheard" | "unfiled" | "timing";
+  unknown_why?: "lost" | "offline" | "rebuilding" | "unheard" | "unfiled" | "timing" | "clock";
   expected_at?: number;
   not_before?: number;
   recent_doses?: { at: number; amount: number; unit: string }[];
@@ -402,7 +402,7 @@ export interface Calls {
   handover(): Chart[];
   paper(key: string): Paper;
   refer(asked: { key: string; site: string; carer: string }): Cover & { text: string; file: string; code: string };
-  readReferral(asked: ReferralToAdmit): { cover: Cover; text: string; patient: string; new: number };
+  readReferral(asked: ReferralToAdmit): { cover: Cover; text: string; patient: string; notice?: string; new: number };
   /** Gives the patient's wristband here. */
   admit(asked: ReferralToAdmit): string;
   /** Gives a JPEG in base 64, or else why not. */

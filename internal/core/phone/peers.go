@@ -32,6 +32,7 @@ func (p *Phone) openMesh() {
 		Site: p.id.Site, Secret: p.id.Secret, Boot: p.outbox.next.Boot, Roster: p.roster, Store: p.store, Carried: p.carried,
 		Phone: meshed{p}, Random: p.cfg.Random,
 	})
+	p.outbox.topicsOf = p.mesh.View().TopicsOf
 }
 
 func (p *Phone) drainMesh(now clock.Now) {
@@ -39,6 +40,7 @@ func (p *Phone) drainMesh(now clock.Now) {
 	revoked := self.Revoked || p.link != nil && p.link.revoked
 	if p.served(now) {
 		p.outbox.saved.expire(p.SiteTime(now))
+		p.noteSettled(now)
 	}
 	var copied stretch.Ranges
 	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{

@@ -102,6 +102,7 @@ type Phone struct {
 	lockedAt    int64 // when the carried writes were last looked over for old ones, by the wall clock
 	charts      *charts
 	remnants    remnants
+	settled     settled
 	recall      recall
 	accessLog   accessLog
 	role        role
@@ -131,8 +132,9 @@ type Phone struct {
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
 	sharesMoved bool                 // this sync has changed the shares, so another may do more
 
-	timer *quiet.Timer // nil unless the phone sleeps by itself
-	quiet quiet.Decision
+	timer    *quiet.Timer // nil unless the phone sleeps by itself
+	quiet    quiet.Decision
+	presence presence
 
 	out Output
 }
@@ -263,6 +265,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		if l.ackDue {
 			p.acknowledge()
 		}
+		p.reportPresence()
 		p.passOnRoster()
 		p.reportCarried()
 		p.report(now)

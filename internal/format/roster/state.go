@@ -23,6 +23,8 @@ type state struct {
 	addresses    []string
 	standbys     []Standby
 	servers      []Sighting
+	certified    []trust.Cert // as sightings gave them, and not yet checked
+	dealing      Dealing
 	settings     map[string]string
 	carers       map[string]Carer // by CarerKey
 	noteKeys     []NoteKey
@@ -147,6 +149,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case c.Close != nil:
 		r.close(*c.Close)
 	case c.Assign != nil:
+		r.noteDeparture(c.Assign.Line, c.Stamped)
 		if i, ok := r.byLine[c.Assign.Line]; ok {
 			r.members[i].Ward = c.Assign.Ward
 		}
@@ -157,6 +160,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case len(c.NoteKeys) > 0:
 		r.noteKeys = append(r.noteKeys, c.NoteKeys...)
 	case c.WriteOff != nil:
+		r.noteDeparture(c.WriteOff.Line, c.Stamped)
 		r.writeOff(*c.WriteOff, c.Unsent)
 	case len(c.Reached) > 0:
 		r.reached = r.reached.Union(c.Reached)
@@ -164,7 +168,9 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.writtenOff = r.writtenOff.Minus(c.Found)
 		r.givenUp = r.givenUp.Minus(c.Found)
 	case c.Standby != nil:
-		r.noteStandby(*c.Standby)
+		r.noteStandby(*c.Standby, c.StandbyLock)
+	case c.Dealing != nil:
+		r.noteDealing(*c.Dealing)
 	case c.Set != nil:
 		r.set(*c.Set)
 	case c.Address != "":

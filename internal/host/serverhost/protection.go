@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/usbcopy"
+	"lifeboat/internal/model/unlock"
 )
 
 const (
@@ -43,9 +44,10 @@ type safeguards struct {
 	free, total uint64
 	usb         *usbcopy.Status
 	standbys    []server.Standby
-	spare       bool      // one is running
-	rebuilding  bool      // so the operator has more urgent things to do than prepare a standby
-	aloneSince  time.Time // when this server took over, or lost its spare; zero if it has done neither
+	lock        unlock.Lock // of the leader's own disk
+	spare       bool        // one is running
+	rebuilding  bool        // so the operator has more urgent things to do than prepare a standby
+	aloneSince  time.Time   // when this server took over, or lost its spare; zero if it has done neither
 }
 
 func (g safeguards) judge() Protection {
@@ -63,10 +65,17 @@ func (g safeguards) judge() Protection {
 	if g.usb != nil && len(g.usb.Unread) > 0 {
 		p.warn(0, "This server does not yet have all that is on the USB stick, so delete nothing there: %s.", strings.Join(g.usb.Unread, "; "))
 	}
+	for _, standby := range g.standbys {
+		if warning := standbyLockWarning(standby, g.lock); warning != "" {
+			p.warn(0, "%s", warning)
+		}
+	}
 	if g.spare || g.rebuilding {
 		return p
 	}
-	ready := func(s server.Standby) bool { return s.State == server.StandbyReady }
+	ready := func(s server.Standby) bool {
+		return s.State == server.StandbyReady || s.State == server.StandbyUnlocked
+	}
 	triedSince := func(s server.Standby) bool { return ready(s) && s.Tried.After(g.aloneSince) }
 	if !g.aloneSince.IsZero() && !slices.ContainsFunc(g.standbys, triedSince) {
 		p.warn(wire.SpareGone, "A spare or standby has taken over, or the spare has gone. Start another spare, or prepare a standby.")
@@ -77,9 +86,10 @@ func (g safeguards) judge() Protection {
 	return p
 }
 
-// reviewProtection judges the leader's protection afresh, and has its pings carry the result.
-func (h *Host) reviewProtection(c *core) {
-	g := safeguards{usb: h.copyStatus()}
+// reviewProtection judges the leader's protection afresh, and has its pings carry the result. It is told why a blank
+// server still has no roster, if that is known.
+func (h *Host) reviewProtection(c *core, waitingFor string) {
+	g := safeguards{usb: h.copyStatus(), lock: h.folder.Lock()}
 	g.free, g.total = diskSpace(h.Dir())
 	var spareSeen time.Time
 	for _, s := range h.peers.Since(time.Time{}) {
@@ -106,6 +116,9 @@ func (h *Host) reviewProtection(c *core) {
 		}
 		if !g.rebuilding {
 			protection.Warnings = append(h.kitWarnings(s.KitStatus()), protection.Warnings...)
+		}
+		if waitingFor != "" {
+			protection.Warnings = slices.Insert(protection.Warnings, 0, "This server has no records, since "+waitingFor+".")
 		}
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)

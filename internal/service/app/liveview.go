@@ -67,7 +67,7 @@ func (a *App) subscribe() {
 			}
 		}
 	}
-	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards))) {
+	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards)), a.visitorsOf(slices.Collect(maps.Keys(charts)))) {
 		sub.Phones = append(sub.Phones, member.Phone)
 		sub.Topics = append(sub.Topics, topics.TriagesBy(member.Phone))
 	}
@@ -97,7 +97,7 @@ func (a *App) filePosts() {
 	}
 	for _, e := range writes {
 		own := e.ID.Phone == self.Phone
-		if own && a.inOutbox(e.ID) || !a.files().FilePost(e, now(), ours) {
+		if own && a.inOutbox(e.ID) || a.shutOut(e.ID) || !a.files().FilePost(e, now(), ours) {
 			continue
 		}
 		if own {

@@ -60,11 +60,17 @@ func (h *hospital) refer(key string) Contents {
 
 func (h *hospital) carryOut(in Intake, phone event.PhoneID) Intake {
 	return must(in, in.Write("B", "Noor", func(w event.Write) (event.ID, error) {
-		return h.Write(phone, w.Entities[0].Key, w.Kind, "%s", w.Body), nil
+		keys := ""
+		for _, entity := range w.Entities {
+			keys += entity.Key + " "
+		}
+		return h.Write(phone, keys, w.Kind, "%s", w.Body), nil
 	}))
 }
 
-func (h *hospital) plan(c Contents) Intake { return must(Plan(h.site(), h.server.Site, c)) }
+func (h *hospital) plan(c Contents) Intake {
+	return must(Plan(Receiver{h.site(), h.server.Site, func(string) bool { return true }}, c))
+}
 
 func (h *hospital) admit(c Contents) Intake { return h.carryOut(h.plan(c), 1) }
 

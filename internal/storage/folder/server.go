@@ -39,9 +39,8 @@ type Server struct {
 
 	beneath   *diskstore.Store
 	throttle  func(bytes int)
-	keyOnDisk atomic.Bool
-
-	earlierSecretsUnlock atomic.Bool
+	kitChecks []KitCheck
+	lock      atomic.Int32 // an unlock.Lock
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -87,8 +86,8 @@ func Init(dir string, k *kit.Kit) error {
 }
 
 // OpenServer opens a server's folder. If k is given it must be the site's kit. It then unlocks the folder, and makes a
-// replacement server of one that has no sound identity, or whose identity is of an earlier kit.
-func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, error) {
+// replacement server of one that has no sound identity, or whose identity is of an earlier kit, if it passes the checks.
+func OpenServer(dir string, k *kit.Kit, options diskstore.Options, checks ...KitCheck) (*Server, error) {
 	switch {
 	case IsPhone(dir):
 		return nil, fmt.Errorf("%s is a phone's folder, not a server's", dir)
@@ -100,7 +99,7 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	if err != nil {
 		return nil, explainLock(err, dir, "server")
 	}
-	s := &Server{Dir: dir, beneath: beneath, throttle: options.Throttle}
+	s := &Server{Dir: dir, beneath: beneath, throttle: options.Throttle, kitChecks: checks}
 	if err := s.identify(k); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -116,8 +115,7 @@ func (s *Server) identify(k *kit.Kit) error {
 		return err
 	}
 	s.Public = id.WithoutSecrets()
-	s.keyOnDisk.Store(locked == nil)
-	s.earlierSecretsUnlock.Store(locked != nil && len(locked.ForEarlierKits) > 0)
+	s.noteLock(locked)
 	switch {
 	case k == nil && locked != nil:
 		s.Locked = locked
@@ -141,6 +139,9 @@ func (s *Server) identify(k *kit.Kit) error {
 
 // replaceIdentity saves a new identity, but only once the kit has proved to be the one that opens any records that are there.
 func (s *Server) replaceIdentity(k *kit.Kit) error {
+	if err := s.checkRecords(k); err != nil {
+		return err
+	}
 	id, err := k.NewIdentity(rand.Reader)
 	if err != nil {
 		return err
@@ -154,7 +155,7 @@ func (s *Server) replaceIdentity(k *kit.Kit) error {
 	if err := s.openRecords(id); err != nil {
 		return err
 	}
-	return s.RestoreKey()
+	return s.SetLock(unlock.Open)
 }
 
 // recertify replaces a TLS intermediate that an earlier release made without name constraints. Only the kit can.
@@ -163,10 +164,7 @@ func (s *Server) recertify(k *kit.Kit) error {
 		return err
 	}
 	s.Public = s.Identity.WithoutSecrets()
-	if s.KeyOnDisk() {
-		return s.RestoreKey()
-	}
-	return s.WithdrawKey()
+	return s.SetLock(s.Lock())
 }
 
 // Unlock opens the records of a locked folder. A key that fails with kit.ErrWrongKey changes nothing.
@@ -181,7 +179,7 @@ func (s *Server) Unlock(key unlock.Key) error {
 func (s *Server) openRecords(id *kit.Identity) error {
 	st, err := decrypt(s.beneath, id.DiskKey(), id.EarlierDiskKeys()...)
 	if err != nil {
-		return fmt.Errorf("%s belongs to another site, as %w; if the kit is the right one, give it an empty folder", s.Dir, err)
+		return s.ofAnotherSite(err)
 	}
 	fileCache, err := diskstore.OpenFileCache(filepath.Join(s.Dir, fileCacheDir), id.DiskKey())
 	if err != nil {
