@@ -39,7 +39,7 @@ func (c KitChange) message() []byte {
 type kits struct {
 	kitChanges []Act              // all that are well signed, in force or not
 	kit        trust.Lineage      // of the kit in force: the latest that is trusted and has a change on the roster
-	outOfKit   map[trust.Key]bool // the servers that are revoked only because of their kit
+	outOfKit   map[trust.Key]bool // the servers that are revoked only because of their kit, and that no change names
 }
 
 // TrustKit puts in force every change that leads to a kit, whether the roster has it now or gets it later.
@@ -74,9 +74,11 @@ func (r *Roster) applyKitChange(at event.Position, c Change) {
 // Kit is the lineage of the kit in force.
 func (r *Roster) Kit() trust.Lineage { return r.kit }
 
-// MadeWithKit reports whether a server has opened a term with a certificate from a kit.
+// MadeWithKit reports whether a server has opened a term, or has been sighted, with a certificate from a kit.
 func (r *Roster) MadeWithKit(server trust.Key, kit trust.Lineage) bool {
-	return slices.ContainsFunc(r.terms, func(term event.Term) bool { return r.logs[term].server == server && r.logs[term].kit == kit })
+	proves := func(cert trust.Cert) bool { return cert.Key == server && cert.Lineage == kit && cert.From(r.site) }
+	return slices.ContainsFunc(r.certified, proves) ||
+		slices.ContainsFunc(r.terms, func(term event.Term) bool { return r.logs[term].server == server && r.logs[term].kit == kit })
 }
 
 // KitChanges is every change that its kit has signed, in force or not. It is the roster's own list, to be read and not kept.
@@ -85,13 +87,20 @@ func (r *Roster) KitChanges() []Act { return slices.Clip(r.kitChanges) }
 // allowedToKit is what stays valid of the work of the kit that the site had after n changes, which must have been replaced.
 // If two servers have recorded the same change, what either allows stays valid.
 func (r *Roster) allowedToKit(n int) (allowed Revocation) {
-	for found := false; !found; n++ { // a change may have been left unfinished, and then made again
+	for _, c := range r.changesEnding(n) {
+		allowed = allowed.or(Revocation{Positions: c.Positions, Roster: c.Roster})
+	}
+	return allowed
+}
+
+// changesEnding is the records of the change that replaced that kit.
+func (r *Roster) changesEnding(n int) (changes []*KitChange) {
+	for ; len(changes) == 0; n++ { // a change may have been left unfinished, and then made again
 		for _, act := range r.kitChanges {
 			if c := act.Change.KitChange; c.Lineage == r.kit.First(n+1) {
-				allowed = allowed.or(Revocation{Positions: c.Positions, Roster: c.Roster})
-				found = true
+				changes = append(changes, c)
 			}
 		}
 	}
-	return allowed
+	return changes
 }

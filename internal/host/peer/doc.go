@@ -23,8 +23,8 @@
 //   - `protocol`: The version that it speaks to phones.
 //   - `standby`, `verdict`: It is a standby; and, in a leader's answer to one, that standby's state. Any revoked server is
 //     answered `revoked`, which its `status` and console then show.
-//   - `key_withdrawn`: Present, and true, if a leader's key has left its disk. Its spares, mirrors and standbys then withdraw
-//     theirs.
+//   - `lock`: 1 if its disk yields to the secret of any kit so far, and 2 if only to its own kit's. It is absent while the key
+//     is on the disk. Spares, mirrors and standbys lock theirs as their leader has.
 //   - `disk_failed`: Present, and true, while its disk refuses writes.
 //   - `key`, `cert`: The server's Ed25519 key, and the kit's signature of it, in base64.
 //   - `signature`: Over `lifeboat 1 peer claim\n`, 32 bytes of binding, and the bytes of `claim`.

@@ -3,6 +3,7 @@ package usbcopy
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,7 +75,7 @@ func copiesIn(dir string, id *kit.Identity, root trust.Secret) (copies []foundCo
 }
 
 // Copies lists the copies in dir that a server can open, the private ones first. With the kit's root secret that is all
-// of the site's. If there are none it lists the shared one, so that opening it gives the reason.
+// but other kits' private ones. If there are none it lists the shared one, so that opening it gives the reason.
 func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 	for _, found := range copiesIn(dir, id, root) {
 		if !found.locked {
@@ -85,6 +86,20 @@ func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 		return []Site{SiteOf(id)}
 	}
 	return copies
+}
+
+// Unopened names each copy of the site's in dir that a kit cannot open, with the kit that can. The identity is of that kit.
+// They are stale if all are earlier kits', and a server of this kit has written a copy beside them.
+func Unopened(dir string, id *kit.Identity, root trust.Secret) (copies []string, stale bool) {
+	own := id.Server.Cert.Lineage.Changes()
+	var latest int
+	for _, found := range copiesIn(dir, id, root) {
+		latest = max(latest, found.kitChanges)
+		if found.locked {
+			copies = append(copies, fmt.Sprintf("%s, which needs kit number %d", found.path(dir), found.kitChanges+1))
+		}
+	}
+	return copies, latest == own
 }
 
 // hasPrivate reports whether any server has written a private copy in dir, and so has known of a revocation.
