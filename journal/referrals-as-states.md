@@ -23,6 +23,8 @@ A fact is its original record, its kind and, for an allergy or a task, which one
 - A wristband that one site had merged away was not passed on, so a third site made a second chart. Files now carry every former wristband, and each leads to the chart.
 - A task that had been restated for a later stay missed its correction.
 
+A run of 50,000 then found one more kind: a correction came through a third site, and the sender's earlier file was taken to undo it. A file now names the corrections that it has undone.
+
 It draws no splits, orders or intakes that are cut short. Orders have written cases.
 
 ## The cost

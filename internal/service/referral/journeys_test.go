@@ -307,3 +307,14 @@ func TestCopiesOfEarlierReleasesAreTheSameFacts(t *testing.T) {
 	r.write(r.a, "P-R0000 P", "merge", `{"into":"P"}`)
 	r.a.expect("doses, once the second chart is merged", len(r.a.chart("P").Doses), 1)
 }
+
+func TestAFileFromBeforeACorrectionDoesNotUndoIt(t *testing.T) {
+	r, _ := newRegion(t)
+	slip := r.write(r.a, "P", "allergy", `{"substance":"latex"}`)
+	mailed := r.file(r.a, "P")
+	r.write(r.a, "P", "correction", `{"target":"%s"}`, slip)
+	r.send(r.a, "P", r.b)
+	r.send(r.b, "P", r.c)
+	r.c.admit(mailed)
+	r.c.expect("alerts", r.c.alerts("P"), "[referral]")
+}
