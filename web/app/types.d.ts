@@ -401,6 +401,7 @@ export interface Calls {
   picture(which: { key: string; pressed: boolean }): { jpeg?: string; lacks?: string };
   units(): Unit[];
   unit(which: { key: string; lines: number }): Unit & Page;
+  checkWristband(wristband: string): { wearer?: string; doubts: string[] };
   checkUnit(label: Label): { key: string; warnings: string[] };
   inbox(): Notice[];
   dismiss(id: string): void;

@@ -73,10 +73,13 @@ func (s Site) AuthorOf(id event.ID) string {
 	return s.Author(id)
 }
 
-// WardOf gives the ward of the phone that wrote an event, if the site knows it.
-func (s Site) WardOf(id event.ID) string {
-	if s.Ward == nil {
-		return ""
+// PhoneWard is the field in which a record gives its phone's ward, if that is not the one that the phone was enrolled in.
+const PhoneWard = "phone_ward"
+
+// WardOf gives the ward that a record's phone was serving, if that is known.
+func (s Site) WardOf(r *Record) string {
+	if ward := r.Field(PhoneWard); ward != "" || s.Ward == nil {
+		return ward
 	}
-	return s.Ward(id)
+	return s.Ward(r.ID)
 }

@@ -31,6 +31,8 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, scan)
 	case "warnings":
 		return call(argument, checked(a, (*check).draft))
+	case "checkWristband":
+		return call(argument, checked(a, (*check).wristband))
 	case "checkUnit":
 		return call(argument, checked(a, (*check).label))
 	}

@@ -1,0 +1,11 @@
+# X2. A short label hides wrong blood
+
+**Found by** an independent tester (a model). A+ cells received as `WBB-014-RC` went to an O+ patient as `WBB-014`, with no hazard.
+
+**Cause.** A unit with no receipt has no group, so the check found no clash, and that read as a pass.
+
+**Fix.** Such a transfusion raises the hazard `unreceived`. Making both labels one donation was not tried: phones store hashes of each donation, so it needs a new kind of directory volume.
+
+**Test.** `TestBloodWithNoReceiptIsAHazardUntilItIsChecked`.
+
+**Cost.** A site that records no receipts has a hazard for each transfusion. The real bag stays in stock until the transfusion is corrected.
