@@ -9,3 +9,5 @@
 **Test.** `TestBloodWithNoReceiptIsAHazardUntilItIsChecked`.
 
 **Cost.** A site that records no receipts has a hazard for each transfusion. The real bag stays in stock until the transfusion is corrected.
+
+**What failed.** At first a phone that had been closed raised the hazard for a unit whose receipt it merely lacked. It now does so only if it has the whole unit, or the server lists it.

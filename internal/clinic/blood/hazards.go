@@ -82,7 +82,7 @@ func (v review) transfusion(r *record.Record, units []*Unit) {
 		for _, u := range units {
 			unsuited = append(unsuited, u.bag.unsuitedTo(v.groups)...)
 			unfit = slices.Concat(unfit, u.discarded, u.given[r.ID].faults)
-			if u.bag.neverReceived(r) {
+			if u.bag.neverReceived(r) && (v.in.Site.MayLack == nil || !slices.ContainsFunc(u.bag.chains.Entities(), v.in.Site.MayLack)) {
 				unchecked = append(unchecked, fault{"unit", phrase.Say("unit.unchecked")})
 			}
 			v.shared(u)

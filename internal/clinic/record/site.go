@@ -14,6 +14,8 @@ type Site struct {
 	Read func(event.Entity) ([]event.Entry, error)
 	// Kin gives the entities whose chains must be read with one's, as an Index does. Without it, each key stands alone.
 	Kin func(event.Entity) []event.Entity
+	// MayLack reports whether Read may leave out some of a chain with no sign of it, as a phone's can. The default is that it never does.
+	MayLack func(event.Entity) bool
 	// Staffed reports whether any phone belongs to a ward. The default is that every ward has one.
 	Staffed func(ward string) bool
 	// Author names the phone that wrote an event.

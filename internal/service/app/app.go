@@ -253,6 +253,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 			return asWritten(history, bootOrder), err
 		},
 		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
+		MayLack:     a.mayLackUnlisted,
 		Staffed:     stays.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
