@@ -129,7 +129,7 @@ test("a shift on the ward", async (t) => {
     await b.press("Handover sheet");
     await b.sees(/Vitals: pulse 118/);
     await b.openChart("P-1");
-    await b.record("Discharge", { Home: true });
+    await b.record("Discharge", { Home: true }, "Nobody has recorded the removal");
     await b.press("Ward");
     await b.sees("Nobody is on this board.");
   });
