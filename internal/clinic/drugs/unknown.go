@@ -6,32 +6,43 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 // The reasons why it is not known whether a dose is due.
 const (
 	WhyTiming     = "timing"     // the order's timing could not be read
 	WhyUnfiled    = "unfiled"    // the order, or a dose that may be its own, is under To sort
+	WhyClock      = "clock"      // a wrong clock dated the order, or a dose that may be its last
 	WhyLost       = "lost"       // a record that is missing may be its dose
 	WhyRebuilding = "rebuilding" // the server is still gathering records
 	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
-	WhyUnheard    = "unheard"    // a phone that the server has not heard since an outage may hold the dose
+	WhyUnheard    = "unheard"    // a phone that fell silent in use, or in an outage, may hold the dose
 )
 
 // mostEarly is how long before it is due a dose is taken to have possibly been given, in milliseconds.
 const mostEarly = 2 * hour
 
-// couldPrecede reports whether a dose that follows one time, and is due at another, could have been given by the end of
-// an outage. That end is zero if there is no outage to allow for.
-func couldPrecede(end, after, due int64) bool { return end != 0 && max(after, due-mostEarly) <= end }
+// couldBeGivenIn reports whether a silent phone could have given a dose that follows one time, and is due at another.
+func couldBeGivenIn(silences []silence.Silence, after, due int64) bool {
+	return slices.ContainsFunc(silences, func(s silence.Silence) bool { return after <= s.Knew && due-mostEarly <= s.Until })
+}
 
-// lastCare is when the order was made, or last had a dose.
-func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) }
+// lastCare is when the order was made, or last had a dose, by the earliest of the clocks that date those.
+func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) - o.lead }
 
-// MayBeOnUnheardPhone reports whether the order's next dose could have been given during the last outage, on a phone
-// that has not been heard since.
+// noteClock notes how the clock that dated the order's last record stood with the server's, by which silences are timed.
+func (o *order) noteClock() {
+	if last := o.lastKnown().Last(); last.Position.Seq == 0 {
+		o.unstamped = last.Written()
+	} else {
+		o.lead = max(0, last.NoLaterThanStamp(last.Written())-(last.Entry.Stamped+1)*1000)
+	}
+}
+
+// MayBeOnUnheardPhone reports whether the order's next dose could have been given on a phone that has not been heard since.
 func (o Order) MayBeOnUnheardPhone(d record.Doubt) bool {
-	return o.Open() && couldPrecede(d.UnheardBefore, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
+	return o.Open() && couldBeGivenIn(d.Silences, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
 }
 
 // markUnknown withdraws what is said to be due, wherever the chart could hide a dose.
@@ -49,17 +60,10 @@ func (l *List) markUnknown() {
 		case len(o.unfiled) > 0 || l.chart.Unfiled(o.record):
 			o.doubt(WhyUnfiled)
 		}
+		o.noteClock()
 		o.allowFor(l.chart.Site.Doubt)
 	}
-	// Until a server stamps a record whose clock has jumped, nothing says when its order began, was given or stops.
-	for _, r := range l.chart.History {
-		if r.Position.Seq != 0 || !r.ClockJumped() || !r.Stands() {
-			continue
-		}
-		if o := cmp.Or(l.byID[r.ID], l.byID[r.Subject()], l.byID[OrderOf(r)]); o != nil {
-			o.doubt(WhyOffline)
-		}
-	}
+	l.doubtMisdated()
 }
 
 // doubt marks an open order as one that may have a later dose than the chart shows. It marks a lapsed one too, since that
@@ -79,6 +83,10 @@ func (o *Order) allowFor(d record.Doubt) {
 	o.doubt(whyAllUnknown(d))
 	if o.MayBeOnUnheardPhone(d) {
 		o.doubt(WhyUnheard)
+	}
+	if record.InFuture(o.unstamped, d.Now) {
+		o.doubt(WhyClock)
+		o.ExpectedAt = min(o.ExpectedAt, d.Now)
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // counts is the replacement of the identity, so a power cut leaves a server of one kit or of the other. The records are
 // encrypted again afterwards, in the background.
 func (s *Server) takeUpKit(k *kit.Kit) error {
+	if err := s.checkRecords(k); err != nil {
+		return err
+	}
 	id, err := k.NewIdentity(rand.Reader)
 	if err != nil {
 		return err
@@ -43,7 +46,3 @@ func (s *Server) takingUp(id *kit.Identity) []func() error {
 func removeCaches(dir string) error {
 	return cmp.Or(os.RemoveAll(filepath.Join(dir, fileCacheDir)), os.RemoveAll(filepath.Join(dir, summariesDir)), durable.SyncDir(dir))
 }
-
-// EarlierSecretsUnlock reports whether the folder is still unlocked by what phones held before the kit was changed.
-// WithdrawKey ends that.
-func (s *Server) EarlierSecretsUnlock() bool { return s.earlierSecretsUnlock.Load() }
