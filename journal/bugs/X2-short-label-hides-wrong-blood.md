@@ -11,3 +11,5 @@
 **Cost.** A site that records no receipts has a hazard for each transfusion. The real bag stays in stock until the transfusion is corrected.
 
 **What failed.** At first a phone that had been closed raised the hazard for a unit whose receipt it merely lacked. It now does so only if it has the whole unit, or the server lists it.
+
+That alone hid true hazards. A transfusion reaches a phone before the list that names its unit, so the patient's line was folded in doubt, and nothing had it folded again. `TestAppsKeepTheirWritesAndAgreeWithTheServerThroughOutages` showed it at 3 of 16 seeds. The first guess, that the doubt was too wide, was wrong: it was right, and never lifted. A unit that comes onto the list is now folded again, with its patients.

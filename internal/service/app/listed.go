@@ -75,6 +75,7 @@ func (a *App) takeList() {
 	}
 	old, _ := a.files().List()
 	a.files().Adopt(adopted.List, adopted.asOf, a.host.Status().Self.Ward, now())
+	a.refoldNewlyListed(old, adopted.List)
 	if adopted.standing != rebuilding {
 		a.files().Assure(chartcache.Assurance{
 			AsOf: adopted.asOf, Standing: adopted.standing, Term: adopted.Header.Edition.Term, Silences: adopted.silences,
