@@ -74,6 +74,10 @@ func printMissing(w io.Writer, m server.Missing) error {
 		t.row("\nThese have not arrived, and are known only because other records name them:")
 	}
 	for _, gap := range m.Named {
+		if gap.Type == "" {
+			t.row("  %s\ton any chart\tby %s%s", gap.ID, gap.Author, writtenOff(gap.WrittenOff))
+			continue
+		}
 		t.row("  %s\ton %q\tby %s%s", gap.ID, gap.Type+" "+gap.Key, gap.Author, writtenOff(gap.WrittenOff))
 	}
 	return t.Flush()

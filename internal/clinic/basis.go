@@ -90,7 +90,7 @@ func (p person) chainsReadFor(draft *record.Record) []event.Entity {
 func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 	draft := record.NewRecord(&event.Entry{Event: event.Event{Time: math.MaxInt64, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	draft.Zone = s.Zone
-	var weighed, named record.History // the most important last
+	var weighed, named, latest, referred record.History // the most important last
 	for i, entity := range w.Entities {
 		var always record.History
 		switch {
@@ -106,6 +106,8 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				basis.Superseded = append(basis.Superseded, supersededBy(draft.Kind, records)...)
 				basis.Charts = append(basis.Charts, p.chainsReadFor(draft)...)
 			}
+			latest = append(latest, latestUnstamped(p.family.All)...)
+			referred = append(referred, referredTo(draft, p.family.All)...)
 			always = p.ties() // any write is doubted that had not seen those
 			if discharge := p.stays.LastDischarge(); discharge != nil {
 				always = append(always, discharge)
@@ -122,8 +124,8 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			basis.Entries = append(basis.Entries, r.Position)
 		}
 	}
-	for _, r := range slices.Backward(named) {
-		if r.Position.Seq == 0 {
+	for _, r := range slices.Backward(slices.Concat(latest, named, referred)) {
+		if r.Position.Seq == 0 && !slices.Contains(basis.Unstamped, r.ID) {
 			basis.Unstamped = append(basis.Unstamped, r.ID)
 		}
 	}

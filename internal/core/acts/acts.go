@@ -88,9 +88,7 @@ func (d *Desk) WriteOffPhone(name string, off bool) (*roster.Change, error) {
 func (d *Desk) WriteOffGap(gap event.Spans, off bool) (*roster.Change, error) {
 	var unsent stretch.Ranges
 	if len(d.history.Stamped().Minus(gap)) == 0 {
-		for _, id := range d.history.Unsent().Lost {
-			unsent.Add(id)
-		}
+		unsent = d.history.Unsent().Lost
 	}
 	if !off {
 		unsent = unsent.Intersect(d.history.Roster.UnsentWrittenOff())

@@ -146,7 +146,7 @@ func ordersOf(o *order.Order) (orders []pageOrder) {
 		sums[page] += binary.LittleEndian.Uint64(hash[:])
 	}
 	for at, place := range o.Moves {
-		add(at.Page(), "moved", at, place.Position, place.Ahead)
+		add(at.Page(), "moved", at, place.Position, place.Ahead, place.Rank)
 	}
 	for first, later := range o.Again {
 		add(first.Page(), "again", first, later)

@@ -113,7 +113,7 @@ func (v *View) withPlaced(moved []event.Entry, after, through event.Place) ([]ev
 	return v.order.Arrange(all), err
 }
 
-// moved is the held entries that go before a later event of their phone, in history order.
+// moved is the held entries that go before one that was stamped earlier, in history order.
 func (v *View) moved() (moved []event.Entry, err error) {
 	err = v.each(v.pagesOf(maps.Keys(v.order.Moves)), func(e *event.Entry) {
 		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {

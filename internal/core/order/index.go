@@ -19,6 +19,9 @@ type Index struct {
 	added    map[event.PhoneID]int  // how often each has been given new stamps
 	revision uint64
 	frozen   *Order
+	moves    map[event.Position]event.Place // those of the last Order
+	last     event.Position                 // the latest stamp
+	edges    edges
 	recent   *boot
 	loader   loader
 
@@ -36,6 +39,7 @@ func NewIndexOn(source Source) *Index {
 		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
 		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{},
+		edges:          edges{from: map[event.ID][]event.ID{}, named: map[event.ID]uint32{}},
 	}
 }
 
@@ -52,10 +56,13 @@ func (x *Index) boot(id event.ID) *boot {
 	return x.recent
 }
 
-// AddEntry notes all that an entry says of order: its stamp, its link, and any place that an import gave it.
+// AddEntry notes all that an entry says of order: its stamp, its link, its edges, and any place that an import gave it.
 func (x *Index) AddEntry(e *event.Entry) {
 	x.Add(e.ID, e.Position)
 	x.Link(e.ID, e.After)
+	for _, named := range Causes(&e.Event) {
+		x.Follows(e.ID, named)
+	}
 	if check := e.Caller().KeyCheck; check != 0 {
 		x.NoteKeyCheck(e.ID, check)
 	}
@@ -73,7 +80,9 @@ func (x *Index) AddEntry(e *event.Entry) {
 
 // Add notes a stamp, in any order and any number of times.
 func (x *Index) Add(id event.ID, at event.Position) {
-	if !x.addLone(id, at) {
+	if x.addLone(id, at) {
+		x.noteStamps(id.OfBoot(), id.Counter, at)
+	} else {
 		x.addToBoot(id, at)
 	}
 }
@@ -99,11 +108,20 @@ func (x *Index) addToBoot(id event.ID, at event.Position) {
 	x.noteAdded(b, Stretch{From: id.Counter, To: id.Counter, Span: at.Span()})
 }
 
+// noteStamps follows new stamps of a boot, from a counter on and up to a position.
+func (x *Index) noteStamps(boot event.ID, from uint32, last event.Position) {
+	x.edges.stale = x.edges.stale || from <= x.edges.named[boot]
+	if x.last.Before(last) {
+		x.last = last
+	}
+}
+
 // noteAdded has a phone's exceptions worked out again, unless some new stamps simply follow all its others.
 func (x *Index) noteAdded(b *boot, s Stretch) {
 	if s.From <= b.highest || s.Span.First().Before(b.latest) || !b.tip {
 		x.touch(b.id.Phone)
 	}
+	x.noteStamps(b.id, s.From, s.Span.Last())
 	x.added[b.id.Phone]++
 	b.highest = max(b.highest, s.To)
 	if b.latest.Before(s.Span.Last()) {
@@ -190,10 +208,14 @@ func (x *Index) Order() *Order {
 			x.revision++
 		}
 	}
+	if len(x.edges.from) > 0 && (x.edges.stale || len(x.dirty) > 0) {
+		x.frozen = nil
+	}
+	x.edges.stale = false
 	clear(x.dirty)
 	if x.frozen == nil {
 		x.frozen = &Order{
-			Seconds: map[event.Position]bool{}, Moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
+			Seconds: map[event.Position]bool{}, Moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{},
 			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{}, Placements: slices.Clone(x.placements),
 		}
 		for id := range x.twice {
@@ -212,6 +234,11 @@ func (x *Index) Order() *Order {
 			maps.Copy(x.frozen.Unplaced, found.unplaced)
 			maps.Copy(x.frozen.roots, found.roots)
 		}
+		x.followEdges(x.frozen)
+		if !maps.Equal(x.moves, x.frozen.Moves) {
+			x.revision++
+		}
+		x.moves, x.frozen.Revision = x.frozen.Moves, x.revision
 	}
 	return x.frozen
 }

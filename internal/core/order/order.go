@@ -10,7 +10,7 @@ import (
 // An Order is the exceptions to position order.
 type Order struct {
 	Seconds map[event.Position]bool        // these apply nothing
-	Moves   map[event.Position]event.Place // these go before a later event of their phone that was stamped earlier
+	Moves   map[event.Position]event.Place // these go before an event that was written after them and stamped earlier
 	// Placements says where imports have listed entries. Moves has the last word on one that is in both.
 	Placements Placements
 	// Again has the later stamps of each event that has any, in order, by its first.

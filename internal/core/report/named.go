@@ -15,9 +15,9 @@ const mostNamedListed = 1000
 type NamedGap struct {
 	ID     event.ID `json:"id"`
 	Author string   `json:"author"`
-	// Entity is the chart of the record that names it.
+	// Entity is the chart of the record that names it. It is empty, as NamedBy is, if only its phone's later writes show it.
 	event.Entity
-	NamedBy    event.ID `json:"named_by"`
+	NamedBy    event.ID `json:"named_by,omitzero"`
 	WrittenOff bool     `json:"written_off,omitempty"`
 }
 
@@ -35,6 +35,12 @@ func (s *Snapshot) namedGaps() ([]NamedGap, error) {
 		delete(wanted, id)
 		gaps = append(gaps, NamedGap{ID: id, Author: s.Author(id), Entity: by.Entities[0], NamedBy: by.ID, WrittenOff: s.unsentOff.Has(id)})
 	})
+	for id := range s.skipped.All() {
+		if len(gaps) >= mostNamedListed {
+			break
+		}
+		gaps = append(gaps, NamedGap{ID: id, Author: s.Author(id), WrittenOff: s.unsentOff.Has(id)})
+	}
 	slices.SortFunc(gaps, func(a, b NamedGap) int { return a.ID.Compare(b.ID) })
 	return gaps, err
 }

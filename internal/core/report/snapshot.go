@@ -28,6 +28,7 @@ type Snapshot struct {
 	writtenOff event.Spans
 	formerGaps event.Spans
 	awaited    ledger.Awaited
+	skipped    stretch.Ranges
 	unsentOff  stretch.Ranges
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
@@ -82,6 +83,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
 		s.awaited, s.unsentOff = h.Ledger.Awaited(), h.Roster.UnsentWrittenOff()
+		s.skipped = h.Unsent().Skipped
 	}
 	for _, m := range h.Roster.Members() {
 		s.members[m.Line] = m

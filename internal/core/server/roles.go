@@ -53,7 +53,7 @@ func (s *Server) RemoveCarers(names []string) error {
 // forbidden reports whether a write needs an operator's acceptance because of its phone's role. One that has a stamp
 // was taken while the phone was a carer's. One that an operator has rejected stays out, whatever the role has become.
 func (s *Server) forbidden(id event.ID) bool {
-	return (s.roster.RoleForbids(id) || s.roster.Rejected(id)) && len(s.history.Provable(id)) == 0
+	return s.history.KeepsOut(id) && len(s.history.Provable(id)) == 0
 }
 
 // refuseForbidden holds a batch's forbidden writes for review, and marks them so that their phone is told. They may
