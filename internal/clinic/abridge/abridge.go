@@ -157,7 +157,7 @@ func (a *abridger) forgetClocks(left []event.Entry) {
 func (a *abridger) matters(e *event.Entry) bool {
 	kind := record.KindOf(e.Kind)
 	if a.need.Kinds != nil {
-		return slices.Contains(a.need.Kinds, kind)
+		return slices.Contains(a.need.Kinds, kind) || slices.Contains(a.need.Kinds, record.KindReferralReceived) && record.MayBeCopy(e)
 	}
 	if !record.Folded(a.entity) {
 		return kind == record.KindCorrection
@@ -272,6 +272,7 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 		}
 	}
 	markLatest(func(*record.Record) bool { return true })
+	markLatest((*record.Record).TimeInDoubt)
 	markLatest(func(r *record.Record) bool { return stays.SuggestsLife(record.Site{}, r) })
 	for _, m := range record.Measures {
 		markLatest(func(r *record.Record) bool { return m.In(r) != "" })

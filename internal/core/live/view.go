@@ -30,6 +30,8 @@ type Phone interface {
 	OwnWrite(event.ID) (e event.Event, ok bool)
 	// LastSaved gives the last few writes that became safe, and the highest position of those before them.
 	LastSaved() (writes []event.Event, before event.Position)
+	// Settled is a position that the last server had long enough for every open app to reach.
+	Settled() event.Position
 }
 
 // A Link numbers one connection to another phone.
@@ -134,6 +136,14 @@ func New(cfg Config) *View {
 	v := &View{cfg: cfg, clock: time.Millisecond}
 	v.Clear()
 	return v
+}
+
+// TopicsOf is Topics, or gives none on a phone that takes no part.
+func (v *View) TopicsOf(e *event.Event) []post.Topic {
+	if v.Topics == nil {
+		return nil
+	}
+	return v.Topics(e)
 }
 
 // Clear forgets every post and subscription.
