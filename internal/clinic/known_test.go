@@ -73,7 +73,9 @@ func TestAFHIROrderThatIsSentAgainAsStoppedIsNotDue(t *testing.T) {
 	equal(t, "the active order", patient(t, s, "P").Orders[0].DueState, drugs.DueYes)
 	s.Write(0, "P", "drug_order", request, "stopped")
 	p := patient(t, s, "P")
-	knownbug.Expect(t, "N707", p.Orders[0].DueState != drugs.DueYes || len(p.Alerts) > 0, "it is still due, with no alert")
+	if p.Orders[0].DueState == drugs.DueYes && len(p.Alerts) == 0 {
+		t.Error("it is still due, with no alert")
+	}
 }
 
 func TestAnInfusionsNewRateHasTheTimeOfTheChange(t *testing.T) {
