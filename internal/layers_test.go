@@ -24,7 +24,7 @@ type layer struct {
 }
 
 var layers = []layer{
-	{"model", "model storage/store", "", true},
+	{"model", "model storage/store clinic/words", "", true},
 	{"clock", "model/clock", "", false},
 	{"format", "format", "model", true},
 	{"core", "core", "model clock format", true},

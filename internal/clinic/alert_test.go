@@ -64,6 +64,7 @@ func TestAlerts(t *testing.T) {
 		"one unit in two patients": {func(s *clinictest.Story) {
 			s.Write(1, "P G1", "transfusion", `{}`)
 			s.Write(2, "G1 Q", "transfusion", `{}`)
+			s.Write(1, "G1", "blood_receive", `{}`)
 		}, []string{"Unit G1 is recorded as given to more than one patient: P by phone 1 at 02:00 on 1 Mar; Q by phone 2 at 02:01 on 1 Mar."}},
 		"a discharge that did not know of a move": {func(s *clinictest.Story) {
 			s.Offline(2)

@@ -43,6 +43,7 @@ func TestLocalProductCodesAreWhole(t *testing.T) {
 
 func TestAUnitOnBothWristbandsOfOnePatientWentToOne(t *testing.T) {
 	s := clinictest.New()
+	s.Write(1, "G1", "blood_receive", `{}`)
 	s.Offline(2)
 	s.Write(1, "P G1", "transfusion", `{}`)
 	s.Write(2, "U G1", "transfusion", `{}`)
@@ -54,6 +55,7 @@ func TestAUnitOnBothWristbandsOfOnePatientWentToOne(t *testing.T) {
 
 func TestABoardsRowHasTheAlertOfAUnitThatWentToTwo(t *testing.T) {
 	s := admitted()
+	s.Write(1, "G1", "blood_receive", `{}`)
 	s.Write(1, "P G1", "transfusion", `{}`)
 	s.Write(2, "Q G1", "transfusion", `{}`)
 	row, err := site(s).Summary("P")

@@ -64,8 +64,11 @@ func TestADischargeEndsTheStayThatItsAuthorSaw(t *testing.T) {
 			}
 			s.Write(3, "P", "discharge", `{"outcome":%q,"at":%d,"stay":%q}`, outcome, ago(s, time.Hour), stay)
 			p := patient(t, s, "P")
-			equal(t, outcome+" after "+name, []any{p.Discharged, p.InCare(), len(p.Due), alertKinds(p), len(staysOf(t, s, "P"))},
-				[]any{outcome, false, 0, []string(nil), stays})
+			want := []any{outcome, false, 0, []string(nil), stays}
+			if outcome == "home" && stays == 1 { // it is dated before that stay's triage and order, so it may be of an earlier one
+				want = []any{"", true, 0, []string{"stay"}, 2}
+			}
+			equal(t, outcome+" after "+name, []any{p.Discharged, p.InCare(), len(p.Due), alertKinds(p), len(staysOf(t, s, "P"))}, want)
 		}
 	}
 }

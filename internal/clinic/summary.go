@@ -174,7 +174,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
 	sum.Attendants = p.attendants(sum)
-	sum.Open = tasks.Fold(p.stays.Last().Records)
+	sum.Open = tasks.Fold(p.History, p.stays.InLast)
 	sum.Readings = earlywarning.Latest(p.scoredVitals())
 	sum.rescore(earlywarning.TableOf(s.Scores))
 	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0

@@ -12,7 +12,7 @@ import (
 )
 
 // weighedKinds are those that can draw a warning from the chart.
-var weighedKinds = []string{record.KindOrder, record.KindDose, record.KindAllergy, record.KindMove}
+var weighedKinds = []string{record.KindOrder, record.KindDose, record.KindAllergy, record.KindMove, record.KindDischarge}
 
 // Warnings lists the reasons to think again before making a write, by its patient's chart as it stands now, which is a
 // time in Unix milliseconds. They are advice: a record of care is always kept.
@@ -26,6 +26,7 @@ func (s Site) Warnings(w event.Write, now int64) ([]phrase.Phrase, error) {
 			return nil, err
 		}
 		warnings = append(who.drugList().Warnings(draft, who.weight()), s.drugAfterEnd(who, draft), s.readmission(who, draft), s.beforeArrival(who, draft))
+		warnings = append(warnings, s.dischargeWarnings(who, draft)...)
 	}
 	for _, doubt := range doubtsOf(draft) {
 		warnings = append(warnings, phrase.Label("doubt.check", doubt)+".")

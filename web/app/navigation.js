@@ -13,6 +13,7 @@ import { reason } from "./words.js";
  * @property {string} title
  * @property {() => Child | Promise<Child>} draw
  * @property {(screen: Element) => void} [drawn] Called once a drawing is on the page.
+ * @property {() => void} [seen] Called once what the last `draw` read is on the page, even if that changed nothing.
  * @property {boolean} [live] It is drawn again when the records change.
  * @property {number} [restMs] How long to leave between those drawings, for a screen that is slow to draw.
  * @property {Entity} [focus] It is a form about this chart.
@@ -24,6 +25,8 @@ import { reason } from "./words.js";
 let stack = [];
 let pressed = false;
 let drawnAt = 0;
+/** How many drawings are being made. While several are, nobody can say which one is on the page. */
+let drawing = 0;
 
 addEventListener("popstate", () => {
   if (stack.length < 2) return;
@@ -95,10 +98,13 @@ function back() {
 /** @param {Screen} screen */
 async function content(screen) {
   drawnAt = performance.now();
+  drawing++;
   try {
     return h("div", {}, await screen.draw());
   } catch (error) {
     return h("p", { class: "problem", role: "alert" }, reason(error));
+  } finally {
+    drawing--;
   }
 }
 
@@ -117,6 +123,7 @@ async function show() {
   if (screen.focus) fill(part("receipt")); // under a new form, the last one's "Recorded" would mislead
   part("screen").scrollTo(0, 0);
   screen.drawn?.(part("screen"));
+  if (drawing === 0) screen.seen?.();
 }
 
 /**
@@ -131,6 +138,7 @@ export async function refresh(urgent = false) {
   const drawn = await content(screen);
   if ((pressed && !urgent) || screen !== current()) return false;
   if (!drawn.isEqualNode(part("screen").firstChild)) redraw(drawn);
+  if (drawing === 0) screen.seen?.();
   return true;
 }
 

@@ -213,7 +213,13 @@ export interface Order {
 }
 
 /** What a patient's chart and a unit's have in common. */
+export interface Drawing {
+  key: string;
+  heard: number;
+}
+
 export interface Page {
+  drawing: Drawing;
   /** The records whose writer gave no PIN, at a site that lists its carers. */
   without_pin?: string[];
   lacks: string;
@@ -326,6 +332,7 @@ export interface Match {
 }
 
 export interface Found {
+  lacks: string;
   matches: Match[];
   more: number;
   exact: boolean;
@@ -402,9 +409,11 @@ export interface Calls {
   picture(which: { key: string; pressed: boolean }): { jpeg?: string; lacks?: string };
   units(): Unit[];
   unit(which: { key: string; lines: number }): Unit & Page;
+  checkWristband(wristband: string): { wearer?: string; doubts: string[] };
   checkUnit(label: Label): { key: string; warnings: string[] };
   inbox(): Notice[];
   dismiss(id: string): void;
+  shown(drawing: Drawing): void;
   /** The file, in base 64. */
   rescue(): string;
   isKitCode(typed: string): boolean;

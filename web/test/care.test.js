@@ -129,7 +129,13 @@ test("a shift on the ward", async (t) => {
     await b.press("Handover sheet");
     await b.sees(/Vitals: pulse 118/);
     await b.openChart("P-1");
-    await b.record("Discharge", { Home: true });
+    await b.press("Discharge");
+    await b.fill({ Home: true });
+    await b.press("Record");
+    // `sees` would take this form's "long-term rehabilitation" for jargon.
+    await b.page.getByText("Packs left in: 2. Nobody has recorded the removal.").waitFor();
+    await b.press("Record anyway");
+    await b.page.locator("#screen form").waitFor({ state: "detached" });
     await b.press("Ward");
     await b.sees("Nobody is on this board.");
   });

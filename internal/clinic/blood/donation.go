@@ -25,8 +25,9 @@ type bag struct {
 	claimants  []*bag // the labels that have this bag among their candidates
 	twins      []twin
 
-	folded   *Unit // see state
-	contents contents
+	folded     *Unit // see state
+	contents   contents
+	hasReceipt *bool // see neverReceived
 }
 
 // A donation is the bags that share a donation number.

@@ -78,14 +78,18 @@ func (v review) transfusion(r *record.Record, units []*Unit) {
 	case len(units) > 0 && !slices.ContainsFunc(units, notStruckOn):
 		r.Struck = true
 	case r.Stands():
-		var unsuited, unfit []fault
+		var unsuited, unfit, unchecked []fault
 		for _, u := range units {
 			unsuited = append(unsuited, u.bag.unsuitedTo(v.groups)...)
 			unfit = slices.Concat(unfit, u.discarded, u.given[r.ID].faults)
+			if u.bag.neverReceived(r) && (v.in.Site.MayLack == nil || !slices.ContainsFunc(u.bag.chains.Entities(), v.in.Site.MayLack)) {
+				unchecked = append(unchecked, fault{"unit", phrase.Say("unit.unchecked")})
+			}
 			v.shared(u)
 		}
 		v.raise(record.AlertMismatch, unsuited, r)
 		v.raise(record.AlertUnfit, unfit, r)
+		v.raise(record.AlertUnreceived, unchecked, r)
 	}
 }
 
@@ -137,6 +141,18 @@ func (b *bag) unsuitedTo(patientGroups []string) (faults []fault) {
 		}
 	}
 	return faults
+}
+
+// neverReceived reports whether a transfusion of the bag has no receipt to be checked against. A reader that lacks the
+// unit's chart, or a receipt's body, cannot tell, and says what it lacks.
+func (b *bag) neverReceived(transfusion *record.Record) bool {
+	hasReceipt := func(one *bag) bool {
+		return slices.ContainsFunc(one.state().Timeline, func(r *record.Record) bool { return r.Kind == record.KindBloodReceive && !r.Struck })
+	}
+	if b.hasReceipt == nil {
+		b.hasReceipt = new(hasReceipt(b) || slices.ContainsFunc(b.candidates, hasReceipt))
+	}
+	return b.state().given[transfusion.ID].stands && !*b.hasReceipt
 }
 
 // faultsAt says what was wrong with the unit for a transfusion that is the next record of its custody.

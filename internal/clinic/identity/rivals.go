@@ -41,10 +41,37 @@ var traits = []trait{
 }
 
 func (t trait) differs(a, b *Identity) bool {
-	x := words.Fold(*t.of(a))
-	y := words.Fold(*t.of(b))
-	blank := func(value string) bool { return value == "" || strings.HasPrefix(value, "unknown") }
-	return !blank(x) && !blank(y) && !t.agree(x, y)
+	return t.given(a) && t.given(b) && !t.agree(words.Fold(*t.of(a)), words.Fold(*t.of(b)))
+}
+
+func (t trait) given(id *Identity) bool {
+	value := words.Fold(*t.of(id))
+	return value != "" && !strings.HasPrefix(value, "unknown")
+}
+
+// incomparable reports whether two identities each describe somebody, and have no trait in which they could agree or differ.
+func incomparable(a, b *Identity) bool {
+	var inA, inB bool
+	for _, t := range traits {
+		if t.given(a) && t.given(b) {
+			return false
+		}
+		inA, inB = inA || t.given(a), inB || t.given(b)
+	}
+	return inA && inB
+}
+
+// arrivesAgain reports whether a registration admits somebody on a rival's wristband, with no discharge since the rival's
+// own arrival to account for that.
+func (p *Person) arrivesAgain(r *record.Record, rival Rival, discharges record.History) bool {
+	earlier := slices.DeleteFunc(slices.Clone(record.Tail(rival.registrations, record.LeastReach)), func(r *record.Record) bool { return !r.Admits() }).Last()
+	if !r.Admits() || earlier == nil {
+		return false
+	}
+	return !slices.ContainsFunc(discharges, func(d *record.Record) bool {
+		return p.Knowledge.WroteAfter(r, d) && p.Knowledge.WroteAfter(d, earlier) ||
+			min(earlier.CareTime(), r.CareTime()) <= d.CareTime() && d.CareTime() < max(earlier.CareTime(), r.CareTime())
+	})
 }
 
 // sameName allows for another order of the words, and for a name that is only part of the other.
@@ -88,8 +115,9 @@ func (p *Person) Rivals(in *record.Inbox, end *record.Record, say record.Describ
 			bands = append(bands, r.Band())
 		}
 	}
+	discharges := record.Tail(p.Of(record.KindDischarge), record.LeastReach)
 	for _, band := range bands {
-		found := rivalsIn(in.Site, k, byBand[band])
+		found := p.rivalsIn(in.Site, byBand[band], discharges)
 		if len(found) < 2 {
 			continue
 		}
@@ -128,15 +156,19 @@ func (p *Person) sharedWristband(in *record.Inbox, disputed record.History, end 
 	})
 }
 
-// rivalsIn sorts one wristband's registrations into as few people as can be.
-func rivalsIn(site record.Site, k record.Knowledge, registrations record.History) (rivals []Rival) {
-	claims := identityClaims(k, registrations)
+// rivalsIn sorts one wristband's registrations into as few people as can be. A second arrival in one stay is the same person
+// only if something says so.
+func (p *Person) rivalsIn(site record.Site, registrations, discharges record.History) (rivals []Rival) {
+	claims := identityClaims(p.Knowledge, registrations)
 	for _, r := range registrations {
 		claim, ok := claims[r]
 		if !ok {
 			continue
 		}
 		i := slices.IndexFunc(rivals, func(rival Rival) bool {
+			if incomparable(&rival.Identity, claim) {
+				return !p.arrivesAgain(r, rival, discharges)
+			}
 			return !slices.ContainsFunc(traits, func(t trait) bool { return t.differs(&rival.Identity, claim) })
 		})
 		if i < 0 && len(rivals) == mostRivals {
@@ -144,7 +176,7 @@ func rivalsIn(site record.Site, k record.Knowledge, registrations record.History
 		}
 		if i < 0 {
 			i = len(rivals)
-			rivals = append(rivals, Rival{Place: stays.Place{Ward: site.WardOf(r.ID)}})
+			rivals = append(rivals, Rival{Place: stays.Place{Ward: site.WardOf(r)}})
 		}
 		rivals[i].take(*claim)
 		rivals[i].Place = rivals[i].Place.Then(stays.PlaceOf(r))

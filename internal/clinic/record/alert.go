@@ -30,6 +30,8 @@ const (
 	AlertTooLarge = "too_large"
 	AlertReceipt  = "receipt"
 
+	AlertUnreceived = "unreceived"
+
 	AlertDeath     = "death"
 	AlertAllergy   = "allergy"
 	AlertDuplicate = "duplicate"

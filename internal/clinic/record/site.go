@@ -14,6 +14,8 @@ type Site struct {
 	Read func(event.Entity) ([]event.Entry, error)
 	// Kin gives the entities whose chains must be read with one's, as an Index does. Without it, each key stands alone.
 	Kin func(event.Entity) []event.Entity
+	// MayLack reports whether Read may leave out some of a chain with no sign of it, as a phone's can. The default is that it never does.
+	MayLack func(event.Entity) bool
 	// Staffed reports whether any phone belongs to a ward. The default is that every ward has one.
 	Staffed func(ward string) bool
 	// Author names the phone that wrote an event.
@@ -73,10 +75,13 @@ func (s Site) AuthorOf(id event.ID) string {
 	return s.Author(id)
 }
 
-// WardOf gives the ward of the phone that wrote an event, if the site knows it.
-func (s Site) WardOf(id event.ID) string {
-	if s.Ward == nil {
-		return ""
+// PhoneWard is the field in which a record gives its phone's ward, if that is not the one that the phone was enrolled in.
+const PhoneWard = "phone_ward"
+
+// WardOf gives the ward that a record's phone was serving, if that is known.
+func (s Site) WardOf(r *Record) string {
+	if ward := r.Field(PhoneWard); ward != "" || s.Ward == nil {
+		return ward
 	}
-	return s.Ward(id)
+	return s.Ward(r.ID)
 }

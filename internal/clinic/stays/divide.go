@@ -3,6 +3,7 @@ package stays
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/clinic/record"
 )
@@ -182,8 +183,8 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 		return ended // that admission accounts for the discharge, so the arrival may be a return
 	}
 	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
-	atOneSitting := next == named && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
-	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && (atOneSitting || previous == nil && c.opensChart(next)) {
+	atOneSitting := (next == named || previous == nil && c.opensChart(next)) && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
+	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && atOneSitting && !c.caredForSince(discharge, next) {
 		c.typedUp[discharge] = true
 		return 1
 	}
@@ -193,6 +194,19 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 // opensChart reports whether an arrival was typed before any care.
 func (c *Chart) opensChart(arrival *record.Record) bool {
 	return !slices.ContainsFunc(c.history, func(r *record.Record) bool { return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) })
+}
+
+// caredForSince reports whether the chart already had the patient here after the time that a discharge gives, when that was
+// typed. An arrival with no date does not count, since it may only have been typed late.
+func (c *Chart) caredForSince(discharge, arrival *record.Record) bool {
+	if c.presences == nil {
+		c.presences = append(record.History{}, slices.DeleteFunc(c.history.Of(Kinds...), func(r *record.Record) bool { return !showsPresence(r) })...)
+		slices.SortFunc(c.presences, record.ByTimeOfCare)
+	}
+	later := sort.Search(len(c.presences), func(i int) bool { return c.presences[i].CareTime() > leftBy(discharge) })
+	return arrival.DoneEarlier() || slices.ContainsFunc(record.Head(c.presences[later:], record.LeastReach), func(r *record.Record) bool {
+		return c.after(r, discharge) && !c.knew(r, discharge)
+	})
 }
 
 // surelyReturn reports whether the arrivals that follow a discharge are a return beyond doubt. They are if staff have said so,

@@ -3,7 +3,6 @@ package stays
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
@@ -30,9 +29,7 @@ func Among(wards []string) func(ward string) bool {
 }
 
 // WardKey is the form in which the names of wards are compared.
-func WardKey(name string) string {
-	return cmp.Or(strings.Trim(strings.TrimPrefix(strings.TrimSpace(words.Fold(name)), "ward"), " -_"), name)
-}
+func WardKey(name string) string { return words.WardKey(name) }
 
 // Then applies a change of place. One that names no ward stays in the ward, and one that stays in the ward and names
 // no bed keeps the bed.

@@ -124,11 +124,11 @@ func TestTheRuleOfStays(t *testing.T) {
 		"admit days home@48h move@50h red@49h order@49h":       "home red",
 		"admit days home vitals@1h dose@1h order@1h":           "home",
 		"admit home days note allergy details lab withheld":    "home",
-		"admit red move order home@24h":                        "home red",
+		"admit red move order home@24h":                        "home open red on:B !stay",
 		"admit days move order home@10m":                       "home",
 		"admit days move@3h red home@today":                    "home red",
 		"admit days home@48h tag-vitals@60h merge red=1":       "home red",
-		"admit days home@48h readmit=new red=3 referred@40h=3": "home transferred red",
+		"admit days home@48h readmit=new red=3 referred@40h=3": "transferred open red on:B !stay",
 
 		// Any other care after a discharge is to sort, and keeps the patient on a board.
 		"admit green home days red":                 "home red on:AB !stay",

@@ -80,6 +80,7 @@ type Chart struct {
 	missingMoves record.History            // the last few whose bodies are not here
 	isSettled    func(*record.Record) bool // see settled
 	careTimes    []int64                   // see lastCareBefore
+	presences    record.History            // see caredForSince
 	placed       map[string]bool           // the wristbands that have a registration, a move or a discharge
 
 	landmarked map[string]bool // see hasLandmark

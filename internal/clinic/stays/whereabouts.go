@@ -43,7 +43,7 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 		}
 		// If a discharge is disputed, the patient may have left, and come back to the ward that has triaged them since.
 		if triage := c.Triages().Last(); triage != nil && slices.ContainsFunc(disputed.Of(record.KindDischarge), func(r *record.Record) bool { return c.after(triage, r) }) {
-			w.claim(Place{Ward: in.Site.WardOf(triage.ID)})
+			w.claim(Place{Ward: in.Site.WardOf(triage)})
 		}
 	}
 	if sharedBand {
@@ -52,7 +52,7 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 	c.raiseOverruled(in)
 	if last := c.Last(); last.Discharge != nil { // a patient who may be back is where that care was given
 		for _, r := range last.unfiled {
-			w.claim(Place{Ward: cmp.Or(PlaceOf(r).Ward, in.Site.WardOf(r.ID))})
+			w.claim(Place{Ward: cmp.Or(PlaceOf(r).Ward, in.Site.WardOf(r))})
 		}
 	}
 	return w
@@ -63,14 +63,14 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 func (c *Chart) journey(site record.Site) journey {
 	j := journey{staffed: site.Staffed}
 	if first := c.firstRecord(); first != nil {
-		j.to(Place{Ward: site.WardOf(first.ID)})
+		j.to(Place{Ward: site.WardOf(first)})
 	}
 	for i, s := range c.Stays {
 		j.now.Bed = ""
 		j.home.Bed = ""
 		first := cmp.Or(s.firstEssential(), s.Arrival)
 		if i > 0 && (c.names.filed[s.Arrival] != nil || !c.IsAbout(first, c.Stays[i-1].Arrival.Band())) {
-			j.to(Place{Ward: site.WardOf(first.ID)})
+			j.to(Place{Ward: site.WardOf(first)})
 		}
 		for _, r := range slices.Concat(s.Landmarks.Of(record.KindRegister), s.Landmarks.Of(record.KindMove)) {
 			if c.isCurrent(r) {

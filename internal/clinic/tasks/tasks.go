@@ -3,7 +3,7 @@
 // It keeps these invariants:
 //
 //  1. A tourniquet, packs or a return to theatre stay open until a record says that they are done, or their own record is
-//     corrected. Neither time nor a later operation closes them, since that operation may have been on another wound.
+//     corrected. Neither time, a new stay nor a later operation closes them, since that operation may have been on another wound.
 //  2. Every task has a time, so that none can sink out of sight. Where staff gave none, a default says so.
 //  3. Nothing is read from free text.
 package tasks
@@ -30,6 +30,9 @@ const (
 	Referral     = "referral" // a referred patient came with this wristband, and was given the chart that the task names
 	Other        = "other"
 )
+
+// outlastStay are the kinds that a patient who comes back still has.
+var outlastStay = []string{Tourniquet, Packs, Theatre}
 
 // dueAfter is how long after its start each kind of recorded task is due, if staff gave no time. Any other is due at once.
 var dueAfter = map[string]time.Duration{Tourniquet: 2 * time.Hour, Packs: 24 * time.Hour, Theatre: 24 * time.Hour, Referral: 0}
@@ -59,7 +62,7 @@ type Task struct {
 	Allergy string `json:"allergy,omitempty"`
 }
 
-// Open is what a stay's records say is still to be done, apart from its doses.
+// Open is what a chart's records say is still to be done, apart from its doses.
 type Open struct {
 	Recorded []Task
 	// Observed is when vital signs were last taken, and Every the interval that was given with them. Either may be zero.
@@ -67,24 +70,40 @@ type Open struct {
 	Every    time.Duration
 }
 
-// Fold reads the records of one stay that stand.
-func Fold(stay record.History) (open Open) {
+// Fold reads a chart's tasks and operations. Those of an earlier stay count only for what is still in the patient, or
+// is still to be operated on. Vital signs count only in the last stay.
+func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open) {
 	type closing struct {
 		kind   string
 		record event.ID
 	}
 	done := map[closing]bool{}
-	for _, r := range stay {
+	referred, earlier := map[event.ID]bool{}, map[event.ID]bool{}
+	for _, r := range chart {
+		if r.Kind == record.KindTask || r.Kind == record.KindSurgery {
+			referred[r.ID], earlier[r.ID] = r.Field(record.FieldOrigin) != "", !inLastStay(r)
+		}
 		switch {
-		case r.Kind == record.KindVitals:
+		case !r.Stands():
+		case r.Kind == record.KindVitals && inLastStay(r):
 			open.Observe(r)
 		case r.Kind == record.KindSurgery:
 			open.Recorded = append(open.Recorded, afterOperation(r)...)
 		case r.Kind == record.KindTask && r.Field("done") != "":
 			done[closing{KindOf(r), r.Ref("done")}] = true
-		case r.Kind == record.KindTask:
+		case r.Kind == record.KindTask && (inLastStay(r) || slices.Contains(outlastStay, KindOf(r))):
 			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), careTime(r), "due"))
 		}
+	}
+	// A referral that brings a patient back restates the tasks that they left with. Each is still one task.
+	first := map[Task]closing{}
+	for _, t := range open.Recorded {
+		fact, own := Task{Kind: t.Kind, Text: t.Text, Since: t.Since}, closing{t.Kind, t.Record}
+		if original, met := first[fact]; met && referred[t.Record] && earlier[original.record] {
+			done[own] = done[own] || done[original]
+			done[original] = true
+		}
+		first[fact] = own
 	}
 	open.Recorded = slices.DeleteFunc(open.Recorded, func(t Task) bool { return done[closing{t.Kind, t.Record}] })
 	return open

@@ -48,7 +48,7 @@ func TestCountingAtOnceAgreesWithCountingOneByOne(t *testing.T) {
 
 func TestCapacityCountsOneCopyToAPhone(t *testing.T) {
 	for want, rooms := range map[int64][]int64{0: {400, 400}, 300: {400, 400, 9000}, 450: {400, 9000, 400, 400}, 600: {400, 400, 400, 400, 400, 400}} {
-		if got := Capacity(rooms); got != want {
+		if got := Capacity(Rooms{Sharing: rooms}); got != want {
 			t.Errorf("rooms of %v can keep %d, want %d", rooms, got, want)
 		}
 	}

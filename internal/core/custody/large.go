@@ -54,23 +54,36 @@ type Large struct {
 	Span   event.Span
 	Size   int64
 	Copies int // kept, or on their way
-	// Repair is set if phones have been given it before. It may then be safe, and so comes before their room for pages.
+	// Repair is set if it may have been called safe. It then comes before the phones' room for pages.
 	Repair bool
 }
 
+// Takes reports whether the phone lacks a body, and has room for it.
+func (t Taker) Takes(body Large) bool {
+	return body.Size <= t.Free && (body.Repair || body.Size <= t.Left) && !t.Has.Covers(body.Span)
+}
+
+// Fits reports whether enough of some takers have room for all the copies that a body lacks.
+func Fits(body Large, takers []Taker) bool {
+	copies := body.Copies
+	for i := 0; i < len(takers) && copies < event.SafeCopies; i++ {
+		if takers[i].Takes(body) {
+			copies++
+		}
+	}
+	return copies >= event.SafeCopies
+}
+
 // Place picks the takers of a large body, by their places in the list, and takes its size from their room. Those with
-// most room left go first, so that no phone's shares are squeezed more than another's. A new body goes to enough
-// phones or to none, since fewer copies would take room and not make it safe.
+// most room left go first, so that no phone's shares are squeezed more than another's. If they are too few it picks
+// them all, since copies must add up over phones that are never awake together.
 func Place(body Large, takers []Taker) (chosen []int) {
 	for i, t := range takers {
-		if body.Size <= t.Free && (body.Repair || body.Size <= t.Left) && !t.Has.Covers(body.Span) {
+		if t.Takes(body) {
 			chosen = append(chosen, i)
 		}
 	}
 	wanted := event.SafeCopies - body.Copies
-	if len(chosen) < wanted && !body.Repair {
-		return nil
-	}
 	rank := func(t Taker) int {
 		switch {
 		case body.Size > t.Left:

@@ -136,13 +136,13 @@ func TestTheSmallestShiftIsOfTheLastDay(t *testing.T) {
 	s.Note(ShiftWindow/2, 1)
 	s.Note(ShiftWindow, 7)
 	for i := range shiftsKept {
-		if s.Smallest() != 7 {
-			t.Fatalf("%d after %d hours", s.Smallest(), i)
+		if *s.Smallest() != 7 {
+			t.Fatalf("%d after %d hours", *s.Smallest(), i)
 		}
 		s.Note(s.sampled+shiftSample, 20)
 	}
-	if s.Smallest() != 20 {
-		t.Fatalf("%d a day later", s.Smallest())
+	if *s.Smallest() != 20 {
+		t.Fatalf("%d a day later", *s.Smallest())
 	}
 }
 

@@ -27,10 +27,10 @@ func (s *Shifts) Note(listened time.Duration, phones int) {
 	s.sizes = append(s.sizes[max(0, len(s.sizes)+1-shiftsKept):], phones)
 }
 
-// Smallest is the fewest phones of the last day, or zero if that is not known yet.
-func (s *Shifts) Smallest() int {
+// Smallest is the fewest phones of the last day, or nil if that is not known yet.
+func (s *Shifts) Smallest() *int {
 	if len(s.sizes) == 0 {
-		return 0
+		return nil
 	}
-	return slices.Min(s.sizes)
+	return new(slices.Min(s.sizes))
 }

@@ -9,10 +9,12 @@
 package exposure
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/keeping"
@@ -37,8 +39,8 @@ type Facts struct {
 	WrittenOff    int     // how many connected phones are left out only because they were written off
 	Unheard       int     // how many of those may yet turn up
 	AbsentBefore  int64   // a phone counts only if it has been heard since this time, in Unix milliseconds
-	SmallestShift int
-	PhonesFull    bool // what room is left is kept for repairs
+	SmallestShift *int    // nil until that is known
+	PhonesFull    bool    // what room is left is kept for repairs
 	NoCustody     bool
 }
 
@@ -46,6 +48,7 @@ type Facts struct {
 type Phone struct {
 	Name, Ward  string
 	Online      bool
+	KeepsAll    bool        // it takes no shares
 	Room        int64       // zero until it has synced
 	Whole       event.Spans // as it last reported
 	Index       event.Spans // the same
@@ -82,6 +85,7 @@ type Exposure struct {
 
 // Of counts the copies and the symbols on the phones.
 func Of(f Facts) Exposure {
+	f.Phones = withWardsSpeltAlike(f.Phones)
 	var plain, online []event.Spans
 	ofWard := map[string][]event.Spans{}
 	for _, p := range f.Phones {
@@ -114,6 +118,18 @@ func Of(f Facts) Exposure {
 	x.Warnings = append(x.Warnings, f.writtenOffWarnings()...)
 	x.Ward, x.WorstWard = f.worstWard(ofWard, copies[0], x.Server)
 	return x
+}
+
+// withWardsSpeltAlike gives each ward the name that its first phone has for it.
+func withWardsSpeltAlike(phones []Phone) []Phone {
+	phones = slices.Clone(phones)
+	names := map[string]string{}
+	for i := range phones {
+		key := words.WardKey(phones[i].Ward)
+		names[key] = cmp.Or(names[key], phones[i].Ward)
+		phones[i].Ward = names[key]
+	}
+	return phones
 }
 
 func (f Facts) now() time.Time { return time.UnixMilli(f.Clock.Present()) }

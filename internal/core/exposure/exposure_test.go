@@ -24,3 +24,14 @@ func TestWhatWouldBeLostIsCountedFromThePhonesCopies(t *testing.T) {
 		t.Errorf("got %v in %q, want %v in the theatre", got, x.WorstWard, want)
 	}
 }
+
+func TestAWardIsOneHoweverItsNameWasTyped(t *testing.T) {
+	h := historytest.New(t, "ann")
+	all := event.Spans{h.Hold(h.Seal(h.Stamp(100), run.Whole)).Span}
+	x := Of(Facts{History: h.History, Clock: sitetime.NewClock(clock.Now{}, 0), Phones: []Phone{
+		{Ward: "Ward 1", Whole: all}, {Ward: "ward 1", Whole: all}, {Ward: "1", Whole: all}, {Ward: "theatre"},
+	}})
+	if x.Ward != 100 || x.WorstWard != "Ward 1" {
+		t.Errorf("%d would be lost with %q, want all 100 with Ward 1", x.Ward, x.WorstWard)
+	}
+}

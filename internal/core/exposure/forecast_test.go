@@ -10,7 +10,7 @@ import (
 func TestTheAdviceGivesThirtyDaysOfRoomAndNoPhoneFewerWould(t *testing.T) {
 	const history, bytesPerDay, usual = 2_300e6, 8e6, 54e6
 	forecastFor := func(rooms []int64) *Forecast {
-		return forecast(Room{History: history, Capacity: custody.Capacity(rooms)}, rooms, bytesPerDay)
+		return forecast(Room{History: history, Capacity: custody.Capacity(custody.Rooms{Sharing: rooms})}, custody.Rooms{Sharing: rooms}, bytesPerDay)
 	}
 	daysWith := func(phones int, room int64) int { return forecastFor(slices.Repeat([]int64{room}, phones)).DaysLeft }
 	advice := forecastFor(slices.Repeat([]int64{usual}, 180))

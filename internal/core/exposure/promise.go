@@ -24,7 +24,7 @@ type Promise struct {
 	// more phones, or the right ones.
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
 	// SmallestShift is the fewest phones that were heard in any four hours of the last day, once that is known.
-	SmallestShift int `json:"smallest_shift,omitempty"`
+	SmallestShift *int `json:"smallest_shift,omitempty"`
 
 	scattered bool // it is what is left of some lost pages that takes so many phones
 }
@@ -86,12 +86,12 @@ const shortfallWorthSaying = time.Hour
 
 func (p Promise) warnings(now time.Time) []string {
 	warnings := []string{}
-	if p.SmallestShift > 0 && p.PhonesNeeded > p.SmallestShift {
+	if p.SmallestShift != nil && p.PhonesNeeded > *p.SmallestShift {
 		advice := "Give the phones larger budgets, or keep more of them on the site."
 		if p.scattered {
 			advice = "That is for the records that are left of some written-off pages, which few phones keep. Keep a USB copy too."
 		}
-		warnings = append(warnings, fmt.Sprintf("A rebuild needs %d phones, and the smallest shift has %d. %s", p.PhonesNeeded, p.SmallestShift, advice))
+		warnings = append(warnings, fmt.Sprintf("A rebuild needs %d phones, and the smallest shift has %d. %s", p.PhonesNeeded, *p.SmallestShift, advice))
 	}
 	if behind := now.Sub(p.PromisedUntil); !p.PromisedUntil.IsZero() && behind > shortfallWorthSaying {
 		warnings = append(warnings, fmt.Sprintf("The phones have no room to keep readable all that was written while others were away. "+

@@ -41,14 +41,18 @@ type Forecast struct {
 }
 
 func (f Facts) room() Room {
-	var rooms []int64
+	var rooms custody.Rooms
 	for _, p := range f.Phones {
-		if p.Room != 0 {
-			rooms = append(rooms, p.Room)
+		switch {
+		case p.Room == 0:
+		case p.KeepsAll:
+			rooms.KeepingAll = append(rooms.KeepingAll, p.Room)
+		default:
+			rooms.Sharing = append(rooms.Sharing, p.Room)
 		}
 	}
 	r := Room{Capacity: custody.Capacity(rooms)}
-	if r.Capacity <= 0 || len(rooms) <= f.Unheard || f.NoCustody {
+	if r.Capacity <= 0 || len(rooms.Sharing)+len(rooms.KeepingAll) <= f.Unheard || f.NoCustody {
 		return Room{}
 	}
 	r.History = f.historyBytes()
@@ -97,7 +101,7 @@ func (f Facts) bytesPerDay() int64 {
 }
 
 // forecast says how long some rooms will last, and what it would take for them to last daysWanted.
-func forecast(r Room, rooms []int64, bytesPerDay int64) *Forecast {
+func forecast(r Room, rooms custody.Rooms, bytesPerDay int64) *Forecast {
 	if bytesPerDay == 0 {
 		return nil
 	}
@@ -109,9 +113,12 @@ func forecast(r Room, rooms []int64, bytesPerDay int64) *Forecast {
 	f.AddPercent = int(100*(wanted-r.Capacity)/r.Capacity) + 1
 	// Phones that are full already keep less than their rooms would suggest.
 	unusable := custody.Capacity(rooms) - r.Capacity
-	usual := slices.Sorted(slices.Values(rooms))[len(rooms)/2]
+	all := slices.Sorted(slices.Values(slices.Concat(rooms.Sharing, rooms.KeepingAll)))
+	usual := all[len(all)/2]
 	f.AddPhones = sort.Search(mostPhonesAdded, func(added int) bool {
-		return custody.Capacity(slices.Concat(rooms, slices.Repeat([]int64{usual}, added)))-unusable >= wanted
+		more := rooms
+		more.Sharing = slices.Concat(rooms.Sharing, slices.Repeat([]int64{usual}, added))
+		return custody.Capacity(more)-unusable >= wanted
 	})
 	f.Advice = fmt.Sprintf("To have room for %d days, enrol %s with the usual budget, or raise every phone's budget by %d%%.",
 		daysWanted, english.Plural(f.AddPhones, "more phone", ""), f.AddPercent)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/wire"
 )
@@ -153,7 +154,7 @@ func (l *List) shortlist(now time.Duration) (best []*listener) {
 	slices.SortStableFunc(ranked, func(a, b *listener) int { return a.Self.Compare(b.Self) })
 	ofWard := map[string]int{}
 	for _, one := range ranked {
-		if ward := one.client.Member.Ward; len(best) < bestOfSite || ofWard[ward] < bestOfWard && len(best) < wire.MaxNamed {
+		if ward := words.WardKey(one.client.Member.Ward); len(best) < bestOfSite || ofWard[ward] < bestOfWard && len(best) < wire.MaxNamed {
 			best = append(best, one)
 			ofWard[ward]++
 		}

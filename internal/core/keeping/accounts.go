@@ -112,6 +112,9 @@ func (a *Accounts) Forget(h *clients.Client) { a.phones.Reset(h) }
 // ShareBytes is how much of a phone's room its shares took when it last said.
 func (a *Accounts) ShareBytes(h *clients.Client) int64 { return a.phones.Of(h).shareBytes }
 
+// KeepsAll reports whether a phone keeps every page readable, and so takes no shares.
+func (a *Accounts) KeepsAll(h *clients.Client) bool { return a.phones.Of(h).keepsAll }
+
 // ReadsLarge reports whether a client is sent large bodies that it has no duty to keep.
 func (a *Accounts) ReadsLarge(h *clients.Client) bool {
 	return h.Mirror != nil || a.phones.Of(h).keepsAll

@@ -24,11 +24,18 @@ type Large struct {
 
 	items     []runstore.Item // the run store's, when positions was worked out
 	positions event.Spans
-	// given is those that a phone has been seen to keep. Such a one may have been called safe, so it is always repaired.
+	// given is those that a phone has been seen to keep. Unless it is still gathering, it may have been called safe, so it is
+	// always repaired.
 	given event.Spans
+	// gathering is the new ones that have been sent to some phones, and never yet to enough.
+	gathering event.Spans
+	// waiting is those that the last round left short of copies for want of a phone to take them.
+	waiting   []custody.Large
+	budget    budget // as of that round
+	takerCame bool   // a phone that could take one of those has reported since
 	// own is those that this server has stamped since it started. Of the others it does not know who has kept them.
 	own event.Spans
-	// crowdedOut is those that no phone keeps, and that too few have room for.
+	// crowdedOut is the new ones that too few phones have room for.
 	crowdedOut   event.Spans
 	crowdedBytes int64
 	due          int64 // the bytes that each phone is to have in shares of them
@@ -73,7 +80,7 @@ func (l *Large) Positions() event.Spans {
 // safe on phones that are away.
 func (l *Large) NeverKept() event.Spans { return l.crowdedOut.Intersect(l.own) }
 
-// CrowdedOut is the large bodies that no phone keeps, and that too few have room for.
+// CrowdedOut is the new large bodies that too few phones have room for.
 func (l *Large) CrowdedOut() event.Spans { return l.crowdedOut }
 
 // PlainBytes is how much of a phone's room its copies of large bodies take.
@@ -90,7 +97,15 @@ func (l *Large) Due(fetching bool) bool {
 	if l.busy {
 		pause = replication.CopyEvery
 	}
-	return a.clock.Now.Mono-l.spreadAt >= pause && !a.clients.NoCustody && !fetching
+	return (l.takerCame || a.clock.Now.Mono-l.spreadAt >= pause) && !a.clients.NoCustody && !fetching
+}
+
+// NoteReport brings the next round forward if a phone could take a body that is waiting. One in a pocket may be asleep
+// again before the usual time.
+func (l *Large) NoteReport(c *clients.Session) {
+	if len(l.waiting) > 0 && !l.takerCame && c.Client.Keeps() && l.lanes.Idle(c, delivery.Bulk) && !l.replicator.Resting(c) {
+		l.takerCame = slices.ContainsFunc(l.waiting, l.taker(c.Client, l.budget).Takes)
+	}
 }
 
 // Spread sends the large bodies that are short of copies, repairs first. It is told which of them any phone has reported
@@ -98,40 +113,56 @@ func (l *Large) Due(fetching bool) bool {
 func (l *Large) Spread(coded event.Spans, early bool) {
 	a := l.accounts
 	l.spreadAt = a.clock.Now.Mono
-	l.busy = false
+	l.busy, l.takerCame = false, false
 	short := l.shortOfCopies(coded)
 	pages, _ := a.Catalogue()
-	budget := l.budgetFor(pages)
-	l.noteCrowded(short, l.takers(budget))
+	l.budget = l.budgetFor(pages)
+	counted := l.takers(l.budget)
+	l.noteCrowded(short, counted)
 
 	sessions := slices.DeleteFunc(slices.Collect(l.replicator.Keepers), func(c *clients.Session) bool {
 		return !l.lanes.Idle(c, delivery.Bulk) || len(a.phones.Of(c.Client).large.coming) > 0
 	})
 	takers := make([]custody.Taker, len(sessions))
 	for i, c := range sessions {
-		takers[i] = l.taker(c.Client, budget)
+		takers[i] = l.taker(c.Client, l.budget)
 	}
 	made := delivery.Sources{}
-	for i, items := range l.place(short, takers, early) {
+	for i, items := range l.place(short, takers, early, len(counted)) {
 		l.send(made, sessions[i], items)
 	}
 }
 
-// place chooses the bodies that each taker is sent.
-func (l *Large) place(short []shortBody, takers []custody.Taker, early bool) [][]runstore.Item {
+// place chooses the bodies that each taker is sent. A new body goes to none unless the counted phones have room for all
+// its copies, since fewer would take room and not make it safe.
+func (l *Large) place(short []shortBody, takers []custody.Taker, early bool, counted int) [][]runstore.Item {
 	chosen := make([][]runstore.Item, len(takers))
+	var gathering event.Spans
+	l.waiting = nil
 	for _, body := range short {
 		// An old body waits for the phones that have not been heard, which may have it or have the room for it.
-		if l.crowdedOut.Covers(body.Span) || early && !l.replicator.Unsafe().Covers(body.Span) {
-			continue
+		heldBack := early && !l.replicator.Unsafe().Covers(body.Span)
+		heldBack = heldBack || l.crowdedOut.Covers(body.Span) || !body.Repair && counted < event.SafeCopies
+		var picked []int
+		if !heldBack {
+			picked = custody.Place(body.Large, takers)
 		}
-		for _, i := range custody.Place(body.Large, takers) {
+		if body.Copies+len(picked) < event.SafeCopies {
+			if !heldBack {
+				l.waiting = append(l.waiting, body.Large)
+			}
+			if !body.Repair && (len(picked) > 0 || l.gathering.Covers(body.Span)) {
+				gathering = gathering.Extend(body.Span)
+			}
+		}
+		for _, i := range picked {
 			chosen[i] = append(chosen[i], body.item)
 			if bytesOf(chosen[i]) >= replication.RecopyBytes {
 				takers[i].Free = 0
 			}
 		}
 	}
+	l.gathering = gathering
 	return chosen
 }
 

@@ -2,6 +2,7 @@ package keeping
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -34,7 +35,8 @@ func (l *Large) shortOfCopies(coded event.Spans) []shortBody {
 		if !h.Opened(it.Span.Term) || !h.Ledger.Holds(it.Span.First()) {
 			continue
 		}
-		body := custody.Large{Span: it.Span, Size: int64(it.Size), Copies: copies[i], Repair: copies[i] > 0 || l.given.Covers(it.Span)}
+		body := custody.Large{Span: it.Span, Size: int64(it.Size), Copies: copies[i]}
+		body.Repair = (copies[i] > 0 || l.given.Covers(it.Span)) && !l.gathering.Covers(it.Span)
 		if body.Repair {
 			repairs = append(repairs, shortBody{body, it})
 		} else {
@@ -103,16 +105,18 @@ func (l *Large) noteCrowded(short []shortBody, takers []custody.Taker) {
 	if len(takers) < event.SafeCopies {
 		return // it is phones that are lacking, not room
 	}
-	smallest := int64(-1) // of those that have not fitted
+	smallest := int64(math.MaxInt64) // of those with no copy that have not fitted
 	for _, body := range short {
 		if body.Repair {
 			continue
 		}
-		if smallest < 0 || body.Size < smallest {
-			if len(custody.Place(body.Large, takers)) > 0 {
-				continue
-			}
-			smallest = body.Size
+		hopeless := body.Copies == 0 && body.Size >= smallest
+		if !hopeless && custody.Fits(body.Large, takers) {
+			custody.Place(body.Large, takers)
+			continue
+		}
+		if body.Copies == 0 {
+			smallest = min(smallest, body.Size)
 		}
 		l.crowdedOut = l.crowdedOut.Extend(body.Span)
 		l.crowdedBytes += body.Size

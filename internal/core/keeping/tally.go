@@ -1,6 +1,9 @@
 package keeping
 
 import (
+	"cmp"
+	"slices"
+
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/share"
@@ -84,14 +87,24 @@ func (a *Accounts) countShares() Census {
 	return census
 }
 
-// noneToSpare reports whether the phones' free room is down to what repairs may need.
+// noneToSpare reports whether the phones' free room is down to what repairs may need. It leaves out one or two that are
+// much larger than the rest, since every write needs a third.
 func (a *Accounts) noneToSpare() bool {
-	var free, room int64
+	var spaces []*clients.Space
 	for _, h := range a.clients.All {
 		if a.ReliedOn(h) && h.Space.Room != 0 {
-			free += max(0, h.Space.Free-h.Space.Owed)
-			room += h.Space.Room
+			spaces = append(spaces, &h.Space)
 		}
+	}
+	slices.SortStableFunc(spaces, func(x, y *clients.Space) int { return cmp.Compare(y.Room, x.Room) })
+	if len(spaces) >= event.SafeCopies {
+		third := spaces[event.SafeCopies-1].Room
+		spaces = slices.DeleteFunc(spaces, func(space *clients.Space) bool { return space.Room > third+third/8 })
+	}
+	var free, room int64
+	for _, space := range spaces {
+		free += max(0, space.Free-space.Owed)
+		room += space.Room
 	}
 	return free < custody.Spare(room)
 }
@@ -102,8 +115,8 @@ func (a *Accounts) Thick() event.Spans { return a.thick }
 // PhonesFull reports whether what room is left is kept for repairs, so that new writes are not copied.
 func (a *Accounts) PhonesFull() bool { return a.phonesFull }
 
-// SmallestShift is the fewest phones that were heard in any four hours of the last day, or zero until that is known.
-func (a *Accounts) SmallestShift() int { return a.shifts.Smallest() }
+// SmallestShift is the fewest phones that were heard in any four hours of the last day, or nil until that is known.
+func (a *Accounts) SmallestShift() *int { return a.shifts.Smallest() }
 
 // SafeInShares is those of some positions whose shares are thick now. It counts afresh only if the last count found any.
 func (a *Accounts) SafeInShares(set event.Spans) event.Spans {

@@ -92,11 +92,11 @@ func (m *Mesh) newest(outbox stretch.Ranges) stretch.Ranges {
 func (m *Mesh) fillLane(l *link, lane lane, writes stretch.Ranges, held copies) {
 	for len(writes) > 0 && m.hasRoom(lane) {
 		crew := m.usableCrew(l.route, lane)
-		if _, lacked := firstLacked(writes, crew, held); !lacked { // as is usual, and far cheaper than counting copies
+		if _, by := m.firstLacked(l.route, lane, writes, crew, held); by == nil { // as is usual, and far cheaper than counting copies
 			return
 		}
-		ids, found := firstLacked(writes.Minus(m.wellCopied(held)), crew, held)
-		if !found {
+		ids, by := m.firstLacked(l.route, lane, writes.Minus(m.wellCopied(held)), crew, held)
+		if by == nil {
 			return
 		}
 		events := m.read(ids, lane)
@@ -104,9 +104,13 @@ func (m *Mesh) fillLane(l *link, lane lane, writes stretch.Ranges, held copies) 
 			writes = writes.Minus(stretch.Ranges{stretch.Only(ids.At(ids.From))})
 			continue
 		}
+		if events = by.allowed(m.now, events); len(events) == 0 {
+			continue
+		}
 		p := m.newParcel(l, lane, events)
 		for _, holder := range crew {
-			if !held[holder].Covers(p.ids) && !m.wellCopied(held).Covers(p.ids) {
+			mayFit := len(l.route.refusalOf(holder, lane).allowed(m.now, events)) == len(events)
+			if mayFit && !held[holder].Covers(p.ids) && !m.wellCopied(held).Covers(p.ids) {
 				held.add(holder, p.ids)
 				p.ready = append(p.ready, holder)
 			}
@@ -128,18 +132,20 @@ func (m *Mesh) hasRoom(lane lane) bool {
 func (m *Mesh) usableCrew(r *route, lane lane) []event.PhoneID {
 	return slices.DeleteFunc(slices.Clone(r.crew), func(holder event.PhoneID) bool {
 		_, trusted := m.member(holder)
-		return !trusted || holder == m.self.Phone || m.now < r.shunned[shunKey{holder, lane}]
+		return !trusted || holder == m.self.Phone || r.refusalOf(holder, lane).shunned(m.now)
 	})
 }
 
-// firstLacked finds some of the writes that one of a crew lacks.
-func firstLacked(writes stretch.Ranges, crew []event.PhoneID, held copies) (_ stretch.Range, found bool) {
+// firstLacked finds some of the writes that one of a crew lacks and may be offered, with what that holder has refused so
+// far. That is nil if there are none.
+func (m *Mesh) firstLacked(r *route, lane lane, writes stretch.Ranges, crew []event.PhoneID, held copies) (stretch.Range, *refusal) {
 	for _, holder := range crew {
-		if lacked := writes.Minus(held[holder]); len(lacked) > 0 {
-			return lacked[0], true
+		by := r.refusalOf(holder, lane)
+		if lacked := by.sift(m.now, writes.Minus(held[holder])); len(lacked) > 0 {
+			return lacked[0], by
 		}
 	}
-	return stretch.Range{}, false
+	return stretch.Range{}, nil
 }
 
 // read gives as many of the first writes of a range as one parcel of a lane takes.
@@ -170,7 +176,7 @@ func (m *Mesh) newParcel(l *link, lane lane, events []event.Event) *parcel {
 		a.tip.ids, a.tip.head = ids, chain.Head
 	}
 	a.lastParcel++
-	p := &parcel{number: a.lastParcel, via: l, lane: lane, ids: chain.IDs(), head: chain.Head, data: pack.Encode(chain.Pack())}
+	p := &parcel{number: a.lastParcel, via: l, lane: lane, ids: chain.IDs(), head: chain.Head, bodyBytes: chain.BodyBytes(), data: pack.Encode(chain.Pack())}
 	a.parcels = append(a.parcels, p)
 	return p
 }

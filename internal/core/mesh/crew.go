@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -29,10 +31,13 @@ type crew struct {
 	wantedUntil time.Duration // after this, the members all have a server again, and need not be told
 }
 
-func (h *hub) noteFull(l *link, full bool) {
-	h.crew.stale = h.crew.stale || l.seat.full != full
-	l.seat.full = full
+func (h *hub) noteFull(l *link, tooLong int) {
+	h.crew.stale = h.crew.stale || l.seat.tooLong != tooLong
+	l.seat.tooLong = tooLong
 }
+
+// room is the length below which a member may still take a parcel.
+func (s *seat) room() int { return cmp.Or(s.tooLong, math.MaxInt) }
 
 func (h *hub) noteAnswer(l *link) {
 	h.crew.stale = h.crew.stale || l.seat.late
@@ -70,27 +75,50 @@ func (m *Mesh) crewMessage() *wire.Crew {
 	return message
 }
 
-// crewHolders is the best member of each ward, then the second best of each, and so on. Two hubs with the same members
-// choose alike, so an author that changes hubs keeps its holders.
+// crewHolders is the members with most room. Among equals, it is the best of each ward, then the second best of each, and
+// so on. Two hubs with the same members choose alike, so an author that changes hubs keeps its holders.
+//
+// A holder that declines a parcel falls behind all that might take it, so in the end the parcel is offered to each of those.
 func (m *Mesh) crewHolders() []event.PhoneID {
 	h := &m.hub
 	if !h.crew.stale {
 		return h.crew.holders
 	}
-	// A full phone may still have room for short writes, so it is better than nobody.
-	h.crew.holders, h.crew.stale = m.addByWard(m.addByWard(nil, h.able(false)), h.able(true)), false
-	return h.crew.holders
+	able := h.able()
+	chosen := m.ofNeededWards(able)
+	for len(able) > 0 && len(chosen) < crewSize {
+		equals := 1
+		for equals < len(able) && able[equals].room() == able[0].room() {
+			equals++
+		}
+		chosen, able = m.addByWard(chosen, able[:equals]), able[equals:]
+	}
+	h.crew.holders, h.crew.stale = chosen, false
+	return chosen
+}
+
+// ofNeededWards is the first member of each of as many wards as a copied write needs. They are in the crew however full
+// they are, since no number of copies in one ward would do instead.
+func (m *Mesh) ofNeededWards(members []*seat) (chosen []event.PhoneID) {
+	var wards []string
+	for i := 0; i < len(members) && len(wards) < copiedWards; i++ {
+		phone := members[i].self.Phone
+		if ward := m.wardOf(phone); ward != "" && !slices.Contains(wards, ward) {
+			chosen, wards = append(chosen, phone), append(wards, ward)
+		}
+	}
+	return chosen
 }
 
 // addByWard fills up a crew from some members, who are in order of rank.
-func (m *Mesh) addByWard(chosen []event.PhoneID, members []wire.Hub) []event.PhoneID {
+func (m *Mesh) addByWard(chosen []event.PhoneID, members []*seat) []event.PhoneID {
 	ofWard := map[string]int{}
 	for _, phone := range chosen {
 		ofWard[m.wardOf(phone)]++
 	}
 	for round := 1; round <= crewSize; round++ {
 		for i := 0; i < len(members) && len(chosen) < crewSize; i++ {
-			phone := members[i].Phone
+			phone := members[i].self.Phone
 			if ward := m.wardOf(phone); ofWard[ward] < round && !slices.Contains(chosen, phone) {
 				chosen = append(chosen, phone)
 				ofWard[ward]++
@@ -100,15 +128,15 @@ func (m *Mesh) addByWard(chosen []event.PhoneID, members []wire.Hub) []event.Pho
 	return chosen
 }
 
-// able is the members that are answering, and are full or not, the best first. Only an enrolment's newest link counts.
-func (h *hub) able(full bool) (able []wire.Hub) {
+// able is the members that are answering, by room and then by rank. Only an enrolment's newest link counts.
+func (h *hub) able() (able []*seat) {
 	met := map[event.PhoneID]bool{}
 	for _, l := range slices.Backward(h.members) {
-		if !met[l.peer] && l.seat.full == full && !l.seat.late {
-			able = append(able, l.seat.self)
+		if !met[l.peer] && !l.seat.late {
+			able = append(able, l.seat)
 		}
 		met[l.peer] = true
 	}
-	slices.SortFunc(able, wire.Hub.Compare)
+	slices.SortFunc(able, func(a, b *seat) int { return cmp.Or(cmp.Compare(b.room(), a.room()), a.self.Compare(b.self)) })
 	return able
 }

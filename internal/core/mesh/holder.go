@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,7 +24,10 @@ const (
 // holder is the phone's part in keeping others' writes.
 type holder struct {
 	assemblies []*assembly
-	fullAt     int64 // how many bytes it carried when it last ran short of room
+	// tooLong is the length of the shortest parcel that it has had no room for, or zero if it is not full.
+	tooLong int
+	// While it is full: the most bytes that it has carried, and its limit when it last ran short.
+	fullAt, limitAt int64
 }
 
 // An assembly is a parcel of which only the first parts have come.
@@ -39,18 +43,28 @@ type parcelName struct {
 	parcel uint32
 }
 
-// full reports whether hubs should prefer other holders. Once the phone has run short of room it stays full until it carries
-// a good deal less, since each change of crew costs a message to every phone.
-func (m *Mesh) full() bool {
+// tooLong says how full the phone is, so that hubs can prefer other holders. Once it has run short of room it stays full until
+// it has a good deal more, since each change of crew costs a message to every phone.
+func (m *Mesh) tooLong() int {
+	h := &m.holder
 	limit, carried := m.cfg.Phone.CarryLimit(), m.cfg.Carried.Bytes()
-	if limit-carried < max(limit/16, leastRoom) {
-		m.holder.fullAt = carried
-		return true
+	if carried < h.fullAt*3/4 || limit*3/4 > h.limitAt {
+		h.tooLong, h.fullAt = 0, 0
 	}
-	if carried <= m.holder.fullAt*3/4 {
-		m.holder.fullAt = 0
+	if room := limit - carried; room < leastRoom {
+		m.ranShort(1)
+	} else if room < limit/16 && h.tooLong == 0 {
+		m.ranShort(int(min(room, stretch.MaxPacked)))
 	}
-	return m.holder.fullAt > 0
+	h.fullAt = max(h.fullAt, carried)
+	return h.tooLong
+}
+
+// ranShort notes that the phone has no room for a parcel of some length.
+func (m *Mesh) ranShort(length int) {
+	h := &m.holder
+	h.tooLong = min(cmp.Or(h.tooLong, length), length)
+	h.fullAt, h.limitAt = m.cfg.Carried.Bytes(), m.cfg.Phone.CarryLimit()
 }
 
 func (m *Mesh) onForwards(l *link, batch *wire.Forwards) {
@@ -69,7 +83,7 @@ func (m *Mesh) onForwards(l *link, batch *wire.Forwards) {
 		}
 		answer.Replies = append(answer.Replies, reply)
 	}
-	answer.Full = m.full()
+	answer.TooLong = m.tooLong()
 	m.send(l, answer)
 }
 
@@ -120,7 +134,7 @@ func (m *Mesh) hold(parcel []byte) (proof []byte) {
 	}
 	// A phone that may carry nothing, such as one that is retiring, does not vouch even for what it has already.
 	if limit <= 0 || !m.cfg.Carried.Add(arrival, limit) {
-		m.holder.fullAt = m.cfg.Carried.Bytes()
+		m.ranShort(len(parcel))
 		return nil
 	}
 	return m.holdingProof(author.Phone, m.self.Phone, chain.IDs(), chain.Head)

@@ -34,7 +34,7 @@ type hub struct {
 // A seat is what a hub knows of one member.
 type seat struct {
 	self    wire.Hub
-	full    bool
+	tooLong int           // as in wire.Present
 	heardAt time.Duration // by Mesh.running
 
 	// As an author:
@@ -88,7 +88,7 @@ func (m *Mesh) onPresent(l *link, present *wire.Present) error {
 		m.Discovered([]wire.Hub{present.Self})
 	}
 	l.seat.heardAt = m.running
-	h.noteFull(l, present.Full)
+	h.noteFull(l, present.TooLong)
 	h.crew.wantedUntil = m.now + presentEvery
 	answer := m.crewMessage()
 	for _, holder := range present.Holders {
@@ -144,7 +144,7 @@ func (h *hub) leave(l *link) {
 func (m *Mesh) passReplies(holder *link, replies *wire.Replies) {
 	m.timeBatch(holder)
 	m.hub.noteAnswer(holder)
-	m.hub.noteFull(holder, replies.Full)
+	m.hub.noteFull(holder, replies.TooLong)
 	for _, reply := range replies.Replies {
 		author := m.find(Link(reply.Member))
 		if author == nil || author.seat == nil || reply.Holder != holder.peer || len(reply.Proof) > proofBytes {

@@ -32,8 +32,8 @@ type route struct {
 	askedAt time.Duration // by Mesh.running
 
 	strikes  int
-	struckAt time.Duration             // by Mesh.running; zero if never
-	shunned  map[shunKey]time.Duration // until when a holder is offered nothing of a lane through this hub
+	struckAt time.Duration // by Mesh.running; zero if never
+	refusals map[refusalKey]*refusal
 }
 
 // routes lists the links to hubs, in the order in which they are used: by rank, unless one has let the phone down more lately.
@@ -60,13 +60,15 @@ func (m *Mesh) reportPresence() {
 			// If many phones have stood still together, their reports would fill the channel for half a second.
 			r.dueAt, r.putOff = m.now+m.spread(min(m.perPhone(spreadPerPhone), presentEvery/2)), true
 		}
-		// An idle hub has no use for its own room, which takes some work to find.
-		full := (l.twin == nil || len(m.hub.members) > 1) && m.full()
-		changed := !r.told.Self.Equal(m.self) || r.told.Full != full
+		tooLong := 0
+		if l.twin == nil || len(m.hub.members) > 1 { // an idle hub has no use for its own room, which takes some work to find
+			tooLong = m.tooLong()
+		}
+		changed := !r.told.Self.Equal(m.self) || r.told.TooLong != tooLong
 		if r.asking || !changed && (m.now < r.dueAt || !m.needsHubs()) {
 			continue
 		}
-		r.told = wire.Present{Self: m.self, Full: full, Holders: m.author.tally.holders()}
+		r.told = wire.Present{Self: m.self, TooLong: tooLong, Holders: m.author.tally.holders()}
 		r.asking, r.askedAt, r.putOff = true, m.running, false
 		r.dueAt = m.now + presentEvery - m.spread(presentEvery/4)
 		m.send(l, new(r.told))
@@ -127,16 +129,4 @@ func (m *Mesh) strike(l *link) {
 		l.target.demotedUntil = m.now + demotedFor
 		m.known.changed = true
 	}
-}
-
-type shunKey struct {
-	holder event.PhoneID
-	lane   lane
-}
-
-func (r *route) shun(holder event.PhoneID, until time.Duration, lane lane) {
-	if r.shunned == nil {
-		r.shunned = map[shunKey]time.Duration{}
-	}
-	r.shunned[shunKey{holder, lane}] = until
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/carry"
 	"lifeboat/internal/core/live"
 	"lifeboat/internal/format/roster"
@@ -258,7 +259,7 @@ func (m *Mesh) readRoster() {
 	phones := 0
 	for _, member := range m.cfg.Roster.Members() {
 		if !member.Revoked && !member.WrittenOff && !member.Retiring {
-			wards[member.Ward] = true
+			wards[words.WardKey(member.Ward)] = true
 			phones++
 		}
 	}
@@ -272,9 +273,10 @@ func (m *Mesh) member(phone event.PhoneID) (_ roster.Member, trusted bool) {
 	return member, listed && member.Phone == phone && !member.Revoked
 }
 
+// wardOf is a phone's ward, in the form in which names are compared.
 func (m *Mesh) wardOf(phone event.PhoneID) string {
 	member, _ := m.member(phone)
-	return member.Ward
+	return words.WardKey(member.Ward)
 }
 
 // spread is a time below limit that differs from boot to boot, so that phones do not all act at once.

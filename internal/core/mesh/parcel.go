@@ -21,19 +21,18 @@ const (
 	holderPatience = 5 * time.Second
 	// A part of a backlog or a photo may wait its turn at the hub behind every other phone's.
 	bulkPatience = time.Minute
-	// A holder that declines or does not answer is offered nothing for this long, and is then tried again.
-	shunFor = 10 * time.Second
 	// A slow holder's proof still counts for this long after it was given up on.
 	keepParcelFor = time.Minute
 )
 
 // A parcel is one stretch on its way to some holders. It goes a part at a time, to all of them together.
 type parcel struct {
-	number uint32
-	via    *link
-	lane   lane
-	ids    stretch.Range
-	head   event.Hash
+	number    uint32
+	via       *link
+	lane      lane
+	ids       stretch.Range
+	head      event.Hash
+	bodyBytes int
 
 	data    []byte          // nil once nothing more will be sent
 	sent    int             // how much of it has been
@@ -74,11 +73,12 @@ func (m *Mesh) onReply(l *link, reply wire.Reply) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(holder event.PhoneID) bool { return holder == reply.Holder })
 	switch {
 	case proved:
+		l.route.refusalOf(reply.Holder, p.lane).noteTaken()
 	case reply.Got == p.sent && p.sent < len(p.data):
 		p.ready = append(p.ready, reply.Holder)
 	default:
-		// The longer the parcel that it has turned down, the longer the wait, or a photo that fits nowhere would fill the air.
-		l.route.shun(reply.Holder, m.now+shunFor*time.Duration(1+p.sent/wire.MaxPart), p.lane)
+		fromHolder := reply.Member != 0 // or else the hub has answered for one that is not there
+		l.route.refusalOf(reply.Holder, p.lane).noteDeclined(m.now, p, fromHolder && p.sent == len(p.data))
 	}
 	m.sendPart(p)
 }
@@ -134,7 +134,7 @@ func (m *Mesh) watchParcels() {
 			}
 		case waited > bulkPatience, p.lane == liveLane && waited > holderPatience:
 			for _, holder := range p.waiting {
-				p.via.route.shun(holder, m.now+shunFor+waited, p.lane)
+				p.via.route.refusalOf(holder, p.lane).shun(m.now + shunFor + waited)
 			}
 			p.waiting = nil
 			m.sendPart(p)

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
 
@@ -85,7 +86,7 @@ func newSearch(s *Snapshot) *search {
 func (f *search) authorOf(phone event.PhoneID) *holeAuthor {
 	author := f.authors[phone]
 	if author == nil {
-		ward := f.snapshot.Ward(event.ID{Phone: phone})
+		ward := words.WardKey(f.snapshot.Ward(event.ID{Phone: phone}))
 		if !slices.Contains(f.wards, ward) {
 			f.wards = append(f.wards, ward)
 		}
@@ -191,7 +192,7 @@ func (f *search) leads(unnamed event.Spans) []Lead {
 	for i, a := range f.snapshot.absent {
 		lead := Lead{Phone: a.Phone, Name: a.Label, Ward: a.Ward, LastContact: a.Contact, Completes: completes[i]}
 		if !a.Heard {
-			lead.MayComplete = byWard[a.Ward] + ofAnyWard
+			lead.MayComplete = byWard[words.WardKey(a.Ward)] + ofAnyWard
 			lead.Wrote = f.authorOf(a.Phone).wrote
 		}
 		if !a.Heard && !a.Revoked || lead.Completes > 0 || len(a.Whole.Intersect(unnamed)) > 0 {

@@ -268,8 +268,9 @@ func (s *Salvager) Due(now time.Duration) bool {
 }
 
 // Releases is the excluded runs that nothing depends on any more, once it has stored those that are traces. The function
-// that it is given says which of some positions are not yet safe. A retiring phone does not wait for those that are given up.
-func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.Spans) (releases []Release) {
+// that it is given says which of some positions are not yet safe. A retiring phone does not wait for those that are given up,
+// nor for rejected events once their rejections are safe. Other phones keep those, since they can still be accepted.
+func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.Spans, rejectionsSafe bool) (releases []Release) {
 	ofStayers := map[runstore.Mark]bool{}
 	ofLeavers := map[runstore.Mark]bool{}
 	for _, c := range s.clients.Seated() {
@@ -280,7 +281,7 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 		release := Release{To: c}
 		for _, mark := range s.held.Of(c.Client).Marks {
 			if _, judged := needless[mark]; !judged {
-				stamps, all := s.stampsOf(mark, unawaited)
+				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && c.Client.Member.Retiring)
 				needless[mark] = all && len(unsafe(stamps)) == 0
 				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {
 					s.keepIndex(s.namesOnly[mark].run)
@@ -298,14 +299,17 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 }
 
 // stampsOf is where the events of an excluded run are in the history, if it has been examined and they all are.
-// It passes over those of which the run is only a trace, and those that are in the mission's archive.
-func (s *Salvager) stampsOf(mark runstore.Mark, givenUp event.Spans) (_ event.Spans, all bool) {
+// It passes over those of which the run is only a trace, those that are in the mission's archive and, if told to, rejected ones.
+func (s *Salvager) stampsOf(mark runstore.Mark, givenUp event.Spans, butRejected bool) (_ event.Spans, all bool) {
 	var positions []event.Span
 	for _, id := range s.examined[mark] {
 		if s.isTrace(mark, id, givenUp) || slices.ContainsFunc(s.history.Ledger.Stamps(id), s.history.Roster.Archived().Has) {
 			continue
 		}
 		stamps := s.history.Provable(id)
+		if len(stamps) == 0 && butRejected && s.history.Roster.Rejected(id) {
+			continue
+		}
 		if len(stamps) == 0 {
 			return nil, false
 		}

@@ -92,6 +92,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if h.Mirror != nil && s.rebuild.review.WantsOf(c) {
 		s.writes.outboxes.Want(c, true)
 	}
+	s.upkeep.large.NoteReport(c)
 	if m.Sync {
 		s.upkeep.syncer.Ask(c, m.Appetite)
 	}

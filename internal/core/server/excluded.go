@@ -40,7 +40,8 @@ func (s *Server) settleSalvaged() {
 	if trace := s.rebuild.salvager.TakeUntraced(); trace != nil && !s.roster.Closed() && !s.working() {
 		_ = s.announce(roster.Change{Trace: trace}) // the term is open, so it cannot fail
 	}
-	for _, release := range s.rebuild.salvager.Releases(unsafe, s.safeWriteOffs().Union(s.safeTraces())) {
+	pending, _ := s.Unsettled()
+	for _, release := range s.rebuild.salvager.Releases(unsafe, s.safeWriteOffs().Union(s.safeTraces()), len(pending) == 0 || s.roster.Closed()) {
 		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
 	}
 }

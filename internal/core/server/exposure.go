@@ -32,6 +32,7 @@ func (s *Server) Exposure() Exposure {
 			Name: h.Member.Label, Ward: h.Member.Ward, Online: h.Session != nil, Room: h.Space.Room, Whole: h.Holdings.Whole, Index: h.Holdings.Index,
 			Keeper: s.upkeep.accounts.Keeper(h, seals), LargeShares: s.upkeep.accounts.LargeShares(h), LastSync: s.upkeep.syncer.LastSync(h),
 		}
+		phone.KeepsAll = s.upkeep.accounts.KeepsAll(h)
 		phone.InRemnants = s.history.InRemnants(h.Remnants)
 		if phone.Online {
 			phone.Outbox = s.writes.receipts.Pending(h.Session)

@@ -50,7 +50,8 @@ type PeerProof struct {
 type Present struct {
 	_    struct{} `cbor:",toarray"`
 	Self Hub      // with no addresses if the member cannot listen
-	Full bool     // it will carry no more
+	// TooLong is the length of the shortest parcel that it has had no room for, or zero if it is not short of room.
+	TooLong int
 	// Holders is the phones that carry the member's writes. It wants to know which are in reach.
 	Holders []event.PhoneID
 }
@@ -98,7 +99,7 @@ type Forward struct {
 type Replies struct {
 	_       struct{} `cbor:",toarray"`
 	Replies []Reply
-	Full    bool // as in Present; a hub leaves it unset
+	TooLong int // as in Present; a hub leaves it unset
 }
 
 // A Reply answers one part.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
@@ -83,10 +84,10 @@ func wardsOf(known *roster.Roster) (wards check.Wards) {
 	inUse := map[string]bool{}
 	for _, m := range known.Members() {
 		if m.Line == m.Phone {
-			wards.Of[m.Phone] = m.Ward
+			wards.Of[m.Phone] = stays.WardKey(m.Ward)
 		}
 		if !m.Revoked && !m.WrittenOff && !m.Retiring {
-			inUse[m.Ward] = true
+			inUse[stays.WardKey(m.Ward)] = true
 		}
 	}
 	wards.InUse = len(inUse)

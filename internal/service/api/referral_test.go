@@ -1,13 +1,19 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
+	"math"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/bound"
+	"lifeboat/internal/service/control"
 	"lifeboat/internal/service/referral"
 )
 
@@ -94,4 +100,21 @@ func TestAReferralIsIncompleteWhileOneOfItsRecordsAwaitsReview(t *testing.T) {
 	s.await(v1+"charts/patient/P-2", fields{"standing.state": "whole"})
 	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, http.StatusOK, fields{"complete": "false"})
 	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-2"}`}, http.StatusOK, fields{"complete": "true"})
+}
+
+func TestReferringALongChartWaitsForMemory(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{"name":"Amal"}`), line("P-2", "register", `{"name":"Ben"}`))
+	s.write(0, slices.Repeat([]string{line("P-1", "note", `{"text":"`+strings.Repeat("a", 200<<10)+`"}`)}, 40)...)
+	others := bound.Bulk.Claim()
+	check(others.Raise(t.Context(), math.MaxInt64))
+	defer others.Release()
+	if _, err := control.Refer(t.Context(), s.host, control.ReferRequest{Patient: "P-2"}); err != nil {
+		t.Errorf("a short chart: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := control.Refer(ctx, s.host, control.ReferRequest{Patient: "P-1"}); err == nil {
+		t.Error("a long one was read with no room for it")
+	}
 }

@@ -72,7 +72,7 @@ func agreeWithNoServer(t *testing.T, seed uint64) {
 				outbox := a.outbox()
 				written := outbox[len(outbox)-1].Event
 				if stay := gjson.GetBytes(written.Body, "stay"); stay.Exists() {
-					body = string(withStay([]byte(body), twinOf[stay.Str]))
+					body = string(withField([]byte(body), "stay", twinOf[stay.Str]))
 				}
 				id := stamped.Write(1, keys, kind, "%s", body)
 				stamped.Entries[len(stamped.Entries)-1].Fields = written.Fields.WithEdges(nil, nil)

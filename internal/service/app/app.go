@@ -206,7 +206,7 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 		a.behind.losses.noteEntry(e)
 	}
 	a.others.touch(entity)
-	if a.open.touch(entity, e) || entity.Type == pictureType {
+	if a.open.touch(entity, a.unlessOwn(e)) || entity.Type == pictureType {
 		a.version++
 	}
 	switch {
@@ -254,6 +254,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 			return asWritten(history, bootOrder), err
 		},
 		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
+		MayLack:     a.mayLackUnlisted,
 		Staffed:     stays.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },

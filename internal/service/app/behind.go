@@ -56,7 +56,7 @@ func (a *App) needed() map[event.Entity]bool {
 			continue
 		}
 		needed[entity] = true
-		for _, chain := range l.chains() {
+		for _, chain := range slices.Concat(l.chains(), l.Given) {
 			needed[chain] = true
 		}
 	}
@@ -139,7 +139,7 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 		return requests
 	}
 	for _, l := range a.board.Lines { // patients who have left, and whose alerts are in the inbox
-		for _, chain := range l.chains() {
+		for _, chain := range slices.Concat(l.chains(), l.Given) {
 			if card := files.Card(chain); card.Depth == chartcache.Full && (card.Owed || files.Behind(chain)) {
 				request(chain, files.Recent())
 			}

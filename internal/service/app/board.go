@@ -54,6 +54,8 @@ type line struct {
 	Patient *clinic.Summary
 	Unit    *blood.Unit
 	Alerts  []record.Alert
+	// Given is the units that a patient's alerts rest on. The server lists one only if it gives an alert there too.
+	Given []event.Entity
 }
 
 func loadBoard(st store.Store) *board {
@@ -94,7 +96,7 @@ func (b *board) recheck() {
 
 // overdue reports whether lines have waited so long to be folded that the board must not pass for current.
 func (b *board) overdue() bool {
-	return len(b.failed) > 0 || len(b.stale) > 0 && since(b.caughtUp) > listHolds-longestWait
+	return len(b.failed) > 0 || len(b.stale) > 0 && since(b.caughtUp) > foldWithin
 }
 
 // save gives the number of bytes that it stored.
@@ -111,6 +113,8 @@ const (
 	waitPerRecord = 10 * time.Millisecond
 	redrawEvery   = 2 * time.Second // lines that wait are folded together, so that the board is drawn once for them
 	longestWait   = 12 * time.Second
+	// foldWithin is how long a view may then pass for current while a chart that it rests on waits to be folded.
+	foldWithin = listHolds - longestWait
 )
 
 // touch has a line folded again. If the entry is part of the day's routine, that may be put off, or not be needed:
@@ -224,7 +228,7 @@ func (b *board) tryFold(site clinic.Site, entity event.Entity, ward string, file
 				followed = true
 			}
 			if followed && (s.Place.Ward != "" || !b.outlivesChart(s, files)) {
-				b.putPatient(s, ward)
+				b.putPatient(s, ward, files)
 			}
 			if s.MergedInto == "" {
 				files.Relabel(s, namings(s, family))
@@ -291,7 +295,7 @@ func (b *board) putUnit(u *blood.Unit) {
 	}
 }
 
-func (b *board) putPatient(s clinic.Summary, ward string) {
+func (b *board) putPatient(s clinic.Summary, ward string, files *chartcache.Cache) {
 	entity := patient(s.Key)
 	delete(b.stale, entity)
 	delete(b.later, entity)
@@ -301,8 +305,27 @@ func (b *board) putPatient(s clinic.Summary, ward string) {
 	}
 	s.Alerts = openAlerts(s.Alerts)
 	if concerns(s, ward) {
-		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts}
+		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts, Given: unitsBehindAlerts(s, files)}
 	}
+}
+
+// unitsBehindAlerts gives the charts of the units of each transfusion that one of a patient's alerts names.
+func unitsBehindAlerts(s clinic.Summary, files *chartcache.Cache) (units []event.Entity) {
+	if len(s.Alerts) == 0 {
+		return nil
+	}
+	for _, chain := range s.Chains {
+		for _, e := range files.History(chain) {
+			names := func(a record.Alert) bool { return slices.Contains(a.Events, e.ID) }
+			if record.KindOf(e.Kind) != record.KindTransfusion || !slices.ContainsFunc(s.Alerts, names) {
+				continue
+			}
+			for _, key := range record.NewRecord(&e).Units() {
+				units = append(units, files.Kin(unit(key))...)
+			}
+		}
+	}
+	return units
 }
 
 // namings gives what each of a patient's keys is to be found by.

@@ -31,6 +31,8 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, scan)
 	case "warnings":
 		return call(argument, checked(a, (*check).draft))
+	case "checkWristband":
+		return call(argument, checked(a, (*check).wristband))
 	case "checkUnit":
 		return call(argument, checked(a, (*check).label))
 	}
@@ -103,6 +105,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.picture))
 	case "unit":
 		return call(argument, sure(a.unitChart))
+	case "shown":
+		return call(argument, sure(a.noteShown))
 	case "dismiss":
 		return call(argument, sure(a.dismiss))
 	case "checkWard":

@@ -17,10 +17,13 @@ import (
 type Query struct {
 	Key   string `json:"key"`
 	Lines int    `json:"lines"`
+	// Tentative says that the answer may never reach the screen. If it does, the screen says so: see noteShown.
+	Tentative bool `json:"tentative"`
 }
 
 // A Page is what a patient's chart and a unit's have in common, beyond what the fold gives.
 type Page struct {
+	Drawing  Drawing                  `json:"drawing"`
 	Lacks    phrase.Phrase            `json:"lacks"`    // one plain sentence
 	Complete bool                     `json:"complete"` // that sentence is good news
 	Earlier  int                      `json:"earlier"`  // how many records are left out
@@ -53,14 +56,15 @@ type UnitChart struct {
 func (a *App) chart(q Query) Chart {
 	if a.open.patient == nil || a.open.key != q.Key {
 		p, _ := a.site().Patient(q.Key) // reading the chart cache cannot fail
-		a.open = opening(p.Chains, p.Timeline)
-		a.open.patient = p
-		a.open.key = q.Key
+		a.open.take(q.Key, p.Chains, p.Timeline)
+		a.open.patient, a.open.flags = p, a.flagTest(p)
 		a.noticeOvertaken(p.Chains)
 		a.subscribeIfServerless()
 	}
 	a.fetch(a.open.entities)
-	return a.trim(*a.open.patient, q.Lines)
+	chart := a.trim(*a.open.patient, q.Lines)
+	chart.Drawing = a.draw(q)
+	return chart
 }
 
 func (a *App) trim(p clinic.Patient, lines int) Chart {
@@ -88,7 +92,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 
 func (a *App) unitChart(q Query) UnitChart {
 	u, _ := a.site().Blood().Unit(q.Key)
-	a.open = opening(u.Chains, u.Timeline)
+	a.open.take(q.Key, u.Chains, u.Timeline)
 	a.open.related = append(a.open.related, u.PatientChains...)
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)
@@ -96,6 +100,7 @@ func (a *App) unitChart(q Query) UnitChart {
 		page.Lacks = bandsUnchecked + " " + page.Lacks
 		page.Complete = false
 	}
+	page.Drawing = a.draw(q)
 	return UnitChart{Bag: a.bag(u), Page: page}
 }
 

@@ -2,9 +2,11 @@ package app
 
 import (
 	"cmp"
+	"slices"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
 )
 
@@ -21,10 +23,11 @@ func matchOf(card chartcache.Card) Match {
 
 // Found is what some text finds.
 type Found struct {
-	Matches []Match `json:"matches"`
-	More    int     `json:"more"`  // how many others match
-	Exact   bool    `json:"exact"` // the text is the first match's wristband
-	Units   []Bag   `json:"units"` // if the text is a donation number
+	Lacks   phrase.Phrase `json:"lacks"` // how it may be out of date, if it may
+	Matches []Match       `json:"matches"`
+	More    int           `json:"more"`  // how many others match
+	Exact   bool          `json:"exact"` // the text is the first match's wristband
+	Units   []Bag         `json:"units"` // if the text is a donation number
 }
 
 // find looks for patients by wristband, name or alias, and for blood by its donation number.
@@ -42,9 +45,20 @@ func (a *App) find(text string) Found {
 	}
 	found := Found{Matches: []Match{}, More: max(len(cards)-most, 0)}
 	for _, card := range cards[:len(cards)-found.More] {
+		if a.files().HasLeft(card.Entity) {
+			card.Ward = ""
+		}
 		found.Matches = append(found.Matches, matchOf(card))
 	}
 	found.Exact = exact
 	found.Units, _ = a.donation(text) // most text is no donation number
+	engine := a.host.Status()
+	found.Lacks = a.boardLacks(engine)
+	for _, bag := range found.Units {
+		if slices.ContainsFunc(bag.Chains, a.files().Behind) {
+			a.fetch(bag.Chains)
+			found.Lacks = partOfUnit
+		}
+	}
 	return found
 }

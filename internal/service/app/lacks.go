@@ -153,7 +153,7 @@ func (a *App) bloodIsBehind(entities []event.Entity, timeline []*record.Record) 
 	_, inUse := list.Find(entities[0]) // if so, the list also names each unit that gives it an alert
 	return slices.ContainsFunc(unitsGiven(timeline), func(given event.Entity) bool {
 		_, listed := list.Find(given)
-		return (listed || !inUse) && a.files().Behind(given)
+		return (listed || !inUse || slices.Contains(a.board.Lines[entities[0]].Given, given)) && a.files().Behind(given)
 	})
 }
 

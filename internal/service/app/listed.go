@@ -73,8 +73,12 @@ func (a *App) takeList() {
 	if last := a.listed.newest; last != nil && !a.listed.adopted.IsZero() && since(last.asked) < listHolds/2 {
 		adopted = last
 	}
-	old, _ := a.files().List()
+	old, listedAt := a.files().List()
+	if listedAt == 0 { // without a stored list, a phone that restarts cannot tell an unused wristband
+		a.saving.saved = time.Time{}
+	}
 	a.files().Adopt(adopted.List, adopted.asOf, a.host.Status().Self.Ward, now())
+	a.refoldNewlyListed(old, adopted.List)
 	if adopted.standing != rebuilding {
 		a.files().Assure(chartcache.Assurance{
 			AsOf: adopted.asOf, Standing: adopted.standing, Term: adopted.Header.Edition.Term, Silences: adopted.silences,

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -20,19 +21,67 @@ type opened struct {
 	untoldPosts []event.ID      // the same, of news that has no position
 	patient     *clinic.Patient // its fold, for as long as that stands
 	key         string
+	heard       int // counts the news
+	// flags reports whether some new vital signs would leave the patient flagged. It is nil for a unit.
+	flags func(*record.Record) bool
+}
+
+// A Drawing names one answer about a chart.
+type Drawing struct {
+	Key   string `json:"key"`
+	Heard int    `json:"heard"`
 }
 
 // mostNews is how many records a form is told of at once.
 const mostNews = 3
 
-var routine = []string{record.KindVitals, record.KindNote, record.KindAcknowledge}
-
-func opening(entities []event.Entity, timeline []*record.Record) opened {
-	o := opened{entities: entities, related: unitsGiven(timeline), shown: make(map[event.ID]bool, len(timeline))}
+// take notes that a chart has been folded. If it is the one that was open, its news stays until a drawing is shown.
+func (o *opened) take(key string, entities []event.Entity, timeline []*record.Record) {
+	if !slices.ContainsFunc(entities, func(e event.Entity) bool { return slices.Contains(o.entities, e) }) {
+		*o = opened{heard: o.heard, shown: make(map[event.ID]bool, len(timeline))}
+	}
+	o.key, o.entities, o.related = key, entities, unitsGiven(timeline)
 	for _, r := range timeline {
 		o.shown[r.ID] = !r.Missing
 	}
-	return o
+}
+
+// draw names the answer to a query. One with no lines is for a form, and shows staff no record.
+func (a *App) draw(q Query) Drawing {
+	drawing := Drawing{Key: a.open.key, Heard: a.open.heard}
+	if q.Lines > 0 && !q.Tentative {
+		a.noteShown(drawing)
+	}
+	return drawing
+}
+
+// noteShown takes the screens' word that a drawing is in front of staff. If news has come since, another will follow.
+func (a *App) noteShown(d Drawing) any {
+	if o := &a.open; d == (Drawing{Key: o.key, Heard: o.heard}) {
+		o.news, o.moreNews, o.untold, o.untoldPosts = nil, false, nil, nil
+	}
+	return nil
+}
+
+// isNews reports whether a record is more than routine.
+func (o *opened) isNews(e *event.Entry) bool {
+	switch record.KindOf(e.Kind) {
+	case record.KindNote, record.KindAcknowledge:
+		return false
+	case record.KindVitals:
+		return o.flags != nil && o.flags(record.NewRecord(e))
+	}
+	return true
+}
+
+// flagTest gives opened.flags for a patient.
+func (a *App) flagTest(p *clinic.Patient) func(*record.Record) bool {
+	table := a.scoreTable()
+	readings := maps.Clone(p.Readings)
+	return func(vitals *record.Record) bool {
+		readings.Add(vitals)
+		return table.Score(p.Identity, readings).Level != ""
+	}
 }
 
 func (o *opened) has(entity event.Entity) bool {
@@ -44,7 +93,8 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 	if slices.ContainsFunc(o.entities, func(one event.Entity) bool { return clinic.AreKin(one, entity) }) {
 		o.patient = nil
 		changed = true
-		if e != nil && e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
+		if e != nil && e.Body != nil && !o.shown[e.ID] && o.isNews(e) {
+			o.heard++
 			o.moreNews = o.moreNews || len(o.news) == mostNews
 			o.shown[e.ID] = true
 			o.news = append(o.news[max(len(o.news)-mostNews+1, 0):], *e)

@@ -134,3 +134,11 @@ func (a *App) lastState(engine phone.Status) event.State {
 	}
 	return a.labels(engine).withPicture(w.last.State, w.lastPicture)
 }
+
+// unlessOwn gives nil for a write that was just made on this phone, which is no news to its author.
+func (a *App) unlessOwn(e *event.Entry) *event.Entry {
+	if e != nil && a.chartCache.Writes()[e.ID].Entities != nil {
+		return nil
+	}
+	return e
+}

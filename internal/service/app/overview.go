@@ -1,6 +1,7 @@
 package app
 
 import (
+	"cmp"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -18,7 +19,7 @@ const otherWardsKept = 30 * time.Second
 // so they are folded only while it is in use, and are not stored.
 type otherWards struct {
 	folded map[event.Entity]*clinic.Summary
-	stale  map[event.Entity]bool
+	stale  map[event.Entity]time.Time // since when
 	wanted time.Time
 
 	bedTable string
@@ -28,10 +29,9 @@ type otherWards struct {
 // touch notes that a chart has changed.
 func (o *otherWards) touch(entity event.Entity) {
 	if o.folded[entity] != nil {
-		for _, chain := range o.folded[entity].Chains {
-			o.stale[chain] = true
+		for _, chain := range append([]event.Entity{entity}, o.folded[entity].Chains...) {
+			o.stale[chain] = cmp.Or(o.stale[chain], time.Now())
 		}
-		o.stale[entity] = true
 	}
 }
 
@@ -97,7 +97,7 @@ func (a *App) patientsInCare() (patients []*clinic.Summary, uncounted int) {
 	}
 	last := a.others
 	a.others.folded = make(map[event.Entity]*clinic.Summary, len(last.folded))
-	a.others.stale = map[event.Entity]bool{}
+	a.others.stale = map[event.Entity]time.Time{}
 	a.others.wanted = time.Now()
 	for _, entity := range a.files().PatientsInUse() {
 		if a.board.shows(entity) {
@@ -105,10 +105,11 @@ func (a *App) patientsInCare() (patients []*clinic.Summary, uncounted int) {
 		}
 		sum := last.folded[entity]
 		a.others.folded[entity] = sum
-		if sum == nil || last.stale[entity] {
-			a.others.stale[entity] = true
+		changed, stale := last.stale[entity]
+		if sum == nil || stale {
+			a.others.stale[entity] = changed
 		}
-		if sum == nil || a.files().Behind(entity) {
+		if sum == nil || stale && since(changed) > foldWithin || a.files().Behind(entity) {
 			uncounted++
 		}
 		count(sum)

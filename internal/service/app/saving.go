@@ -98,7 +98,7 @@ func (a *App) need() func(event.Entity) chartcache.Need {
 	maps.Copy(needed, a.unsentCharts())
 	alerted := map[event.Entity]bool{}
 	for _, l := range a.board.Lines {
-		for _, chain := range slices.Concat(l.chains(), l.patientChains()) {
+		for _, chain := range slices.Concat(l.chains(), l.patientChains(), l.Given) {
 			alerted[chain] = true
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
-	"strconv"
 
 	"github.com/tidwall/gjson"
 
@@ -28,9 +27,9 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 		id, sure := stayFor(who, draft)
 		arrives := draft.Kind == record.KindRegister && draft.Admits() && (!sure || id == who.Stay)
 		if arrives && !a.datedBeforeADischarge(key, draft) {
-			w.Body = withStay(w.Body, stays.New)
+			w.Body = withField(w.Body, "stay", stays.New)
 		} else if sure && !arrives {
-			w.Body = withStay(w.Body, id.String())
+			w.Body = withField(w.Body, "stay", id.String())
 		}
 	case answer == stays.New && draft.Kind != record.KindRegister:
 		if err := w.Check(); err != nil {
@@ -40,7 +39,7 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 		if err != nil {
 			return nil, err
 		}
-		w.Body = withStay(w.Body, arrival.ID.String())
+		w.Body = withField(w.Body, "stay", arrival.ID.String())
 		return []event.Event{arrival}, nil
 	}
 	return nil, nil
@@ -92,20 +91,20 @@ func (a *App) arrivalFor(draft *record.Record, form string) event.Write {
 	return event.Write{Entities: []event.Entity{patient(draft.Key(record.PatientType))}, Kind: record.KindRegister, Body: body, Form: form}
 }
 
-// withStay sets a body's `stay`, and leaves the rest of it byte for byte. A body that has no room, or is no object, is left as it is.
-func withStay(body []byte, stay string) []byte {
-	value := []byte(strconv.Quote(stay))
+// withField sets one field of a body, and leaves the rest of it byte for byte. A body that has no room, or is no object, is left as it is.
+func withField(body []byte, name, text string) []byte {
+	value, _ := json.Marshal(text) // text can always be encoded
 	object := bytes.TrimSpace(body)
 	var named []byte
-	switch old := gjson.GetBytes(object, "stay"); {
+	switch old := gjson.GetBytes(object, name); {
 	case !bytes.HasPrefix(object, []byte("{")):
 		return body
 	case old.Exists():
 		named = slices.Concat(object[:old.Index], value, object[old.Index+len(old.Raw):])
 	case len(bytes.TrimSpace(object[1:len(object)-1])) == 0:
-		named = slices.Concat([]byte(`{"stay":`), value, []byte("}"))
+		named = slices.Concat([]byte(`{"`+name+`":`), value, []byte("}"))
 	default:
-		named = slices.Concat(object[:len(object)-1], []byte(`,"stay":`), value, []byte("}"))
+		named = slices.Concat(object[:len(object)-1], []byte(`,"`+name+`":`), value, []byte("}"))
 	}
 	if len(named) > event.MaxBody {
 		return body

@@ -94,6 +94,7 @@ func (a *App) submit(write func() ([]event.Event, error)) (*phonehost.Host, []ev
 
 // submitOne gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.
 func (a *App) submitOne(w event.Write) (event.Event, error) {
+	a.nameWard(&w)
 	w.Basis = a.basis(w)
 	w.Replaces = append(w.Replaces, w.Basis.Superseded...)
 	id, err := a.host.Write(w)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -18,6 +19,7 @@ import (
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/patientlist"
@@ -106,7 +108,8 @@ type judgedSite struct {
 	known map[string]bool
 }
 
-func judgeSite(ctx context.Context, backend cases.Backend) (*judgedSite, error) {
+// judgeSite raises a claim by the memory that long charts take, and refuses a chain of more than so many records.
+func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, mostRecords int) (*judgedSite, error) {
 	j := &judgedSite{known: map[string]bool{}}
 	awaitsReview := map[string]bool{}
 	err := backend.Do(ctx, func(s *server.Server) {
@@ -124,12 +127,30 @@ func judgeSite(ctx context.Context, backend cases.Backend) (*judgedSite, error) 
 	}
 	j.kin = cases.NewKin(j.view.Kin)
 	j.Site = j.view.Site(j.kin.Of)
+	var weight int64
 	j.Read = func(entity event.Entity) ([]event.Entry, error) {
 		var load func() (server.Chart, error)
-		if err := backend.Do(ctx, func(s *server.Server) { load = s.Chart(entity) }); err != nil {
+		var weigh func() int64
+		tooLong := false
+		limit := func(entries []event.Entry) []event.Entry {
+			if tooLong = tooLong || len(entries) > mostRecords; tooLong {
+				return entries[:0]
+			}
+			return entries
+		}
+		if err := backend.Do(ctx, func(s *server.Server) { load, weigh = s.ThinChart(entity, limit), s.ChartWeigher(entity) }); err != nil {
 			return nil, err
 		}
+		const forms = 3 // a record is held as an entry, as a line and as text
+		if weight += forms * weigh(); weight > lightRead {
+			if err := memory.Raise(ctx, weight); err != nil {
+				return nil, err
+			}
+		}
 		chart, err := load()
+		if tooLong {
+			return nil, phrase.Error("referral.tooLarge")
+		}
 		if record.TypeOf(entity) == record.PatientType {
 			j.weigh(entity.Key, chart, awaitsReview[record.KeyOf(entity.Key)])
 		}
@@ -153,13 +174,15 @@ func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (ma
 	if err := request.check(); err != nil {
 		return made, err
 	}
-	site, err := judgeSite(ctx, backend)
+	memory := bound.Bulk.Claim()
+	defer memory.Release()
+	site, err := judgeSite(ctx, backend, memory, referral.MostRecords)
 	if err != nil {
 		return made, err
 	}
 	patient, err := site.Patient(request.Patient)
 	if err != nil {
-		return made, err
+		return made, badIfRefused(err)
 	}
 	if len(patient.Stays) == 0 && site.view.Standing().Unsettled() {
 		return made, fmt.Errorf("%w: it still lacks records, and has none of the wristband %.80q; try again, or refer from the app", serverhost.ErrUnavailable, request.Patient)
@@ -194,7 +217,9 @@ func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (ad
 	if _, err := patientlist.LookAfterRebuild(ctx, backend, request.Patience); err != nil {
 		return admitted, err
 	}
-	site, err := judgeSite(ctx, backend)
+	memory := bound.Bulk.Claim()
+	defer memory.Release()
+	site, err := judgeSite(ctx, backend, memory, math.MaxInt)
 	switch {
 	case err != nil:
 		return admitted, err

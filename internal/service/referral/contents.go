@@ -61,6 +61,9 @@ type Contents struct {
 	Merged []string `json:"merged,omitempty"`
 	// Former has those that they had at the sites that they came from.
 	Former []string `json:"former,omitempty"`
+	// Amendments names the splits, and undone corrections and merges, that the sender had. A withdrawal by one of these that the
+	// file does not repeat has been undone.
+	Amendments []string `json:"amendments,omitempty"`
 	// ChartLength is how many records the sender's chart had.
 	ChartLength int `json:"chart_length,omitempty"`
 }

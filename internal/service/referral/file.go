@@ -21,6 +21,8 @@ const (
 	magic = "lifeboat referral 1\n"
 	// MostBytes limits both a file and its contents before compression.
 	MostBytes = 16 << 20
+	// MostRecords is more than fit in a file, since no line is shorter than 80 bytes.
+	MostRecords = MostBytes / 80
 
 	// codeAlphabet has 32 characters, without I, O, S and Z, which are misread as digits.
 	codeAlphabet = "0123456789ABCDEFGHJKLMNPQRTUVWXY"

@@ -282,3 +282,39 @@ func TestATaskDoneElsewhereIsDoneAtHome(t *testing.T) {
 		t.Errorf("to do: %+v", open)
 	}
 }
+
+func TestAWristbandThatAnotherPhoneUsedMeanwhileIsRaised(t *testing.T) {
+	r, _ := newRegion(t)
+	intake := r.b.plan(r.file(r.a, "P"))
+	r.b.Offline(1)
+	r.write(r.b, "P", "register", `{"alias":"Unknown man","admit":true,"ward":"B"}`)
+	r.b.carryOut(intake, 1)
+	r.b.expect("raised", slices.Contains(r.b.alerts("P"), record.AlertReferral), true)
+}
+
+// Up to 0.7.0, origins held the sender's stay, and a patient who was sent back could get a second chart.
+func TestCopiesOfEarlierReleasesAreTheSameFacts(t *testing.T) {
+	r, stay := newRegion(t)
+	origin := idOf(r.a.server.Site).origin
+	task := r.write(r.a, "P", "task", `{"task":"tourniquet"}`)
+	dose := r.write(r.a, "P", "drug_dose", `{"drug":"morphine"}`)
+	r.write(r.b, "P", "register", `{"name":"Omar","age":"30","blood_group":"A+","admit":true,"referred_record":"%s/arrival"}`, origin(stay))
+	r.write(r.b, "P", "task", `{"task":"tourniquet","referred_record":"%s/tourniquet@%s"}`, origin(task), stay)
+	r.b.expect("the chart", r.b.state(r.send(r.a, "P", r.b)), "Omar , 1 stays, 0 allergies, 1 tasks, 1 doses, 0 orders, 0 alerts")
+
+	r.write(r.a, "P-R0000", "drug_dose", `{"drug":"morphine","at":%d,"referred_record":%q}`, r.a.chart("P").Doses[0].At, origin(dose))
+	r.write(r.a, "P-R0000", "referral_received", `{}`)
+	r.write(r.a, "P-R0000 P", "merge", `{"into":"P"}`)
+	r.a.expect("doses, once the second chart is merged", len(r.a.chart("P").Doses), 1)
+}
+
+func TestAFileFromBeforeACorrectionDoesNotUndoIt(t *testing.T) {
+	r, _ := newRegion(t)
+	slip := r.write(r.a, "P", "allergy", `{"substance":"latex"}`)
+	mailed := r.file(r.a, "P")
+	r.write(r.a, "P", "correction", `{"target":"%s"}`, slip)
+	r.send(r.a, "P", r.b)
+	r.send(r.b, "P", r.c)
+	r.c.admit(mailed)
+	r.c.expect("alerts", r.c.alerts("P"), "[referral]")
+}

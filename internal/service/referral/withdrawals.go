@@ -43,6 +43,9 @@ func (g *gatherer) addWithdrawals() error {
 	moved := record.ByLastSplit(timeline, func(split *record.Record, _ string) event.ID { return split.ID })
 	for _, r := range timeline {
 		delete(moved, r.ID)
+		if r.Kind == record.KindSplit || r.Struck && (r.Kind == record.KindCorrection || r.Kind == record.KindMerge) {
+			g.Amendments = append(g.Amendments, g.id.origin(r.ID))
+		}
 		if by := corrections[r.ID]; r.Struck && by != nil {
 			takenOff(r, by.ID, whyStruck)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -147,10 +148,10 @@ func (w *writer) takeHistory(l Line) {
 	w.write(record.KindReferred, body)
 }
 
-// openTasks gives the records that hold a task open in the present stay.
+// openTasks gives the records that hold a task open.
 func (w *writer) openTasks(task fact) (ids []event.ID) {
 	for _, r := range w.here.facts[task] {
-		if !w.newStay && slices.ContainsFunc(w.open, func(t tasks.Task) bool { return t.Record == r.ID && t.Kind == task.part }) {
+		if slices.ContainsFunc(w.open, func(t tasks.Task) bool { return t.Record == r.ID && t.Kind == task.part }) {
 			ids = append(ids, r.ID)
 		}
 	}
@@ -196,7 +197,7 @@ func (w *writer) lacks(f fact) bool {
 	case len(held) > 0 && !w.here.stands(f): // staff here struck it, perhaps only because the sender had
 		return len(w.undone(f.original)) > 0
 	case f.kind == record.KindTask:
-		return (w.newest || len(held) == 0) && len(w.openTasks(f)) == 0 && !slices.ContainsFunc(w.here.closings[f], inForce)
+		return (w.newest || len(held) == 0) && (w.newStay || len(w.openTasks(f)) == 0) && !slices.ContainsFunc(w.here.closings[f], inForce)
 	case f.kind == record.KindTriage:
 		return (w.newest || len(held) == 0) && !slices.ContainsFunc(w.triages(), func(r *record.Record) bool {
 			return slices.Contains(held, r) || r.SawElsewhere(f.original) && inForce(r)
@@ -208,7 +209,9 @@ func (w *writer) lacks(f fact) bool {
 // undone gives the sender's earlier withdrawals of a record that its newest file has, and no longer withdraws.
 func (w *writer) undone(original string) record.History {
 	return slices.DeleteFunc(slices.Clone(w.here.withdrawals[original]), func(r *record.Record) bool {
-		return !w.newest || withdrawer(r.Origin()) != w.contents.sender() || w.endedBySender[w.site.abroad(r.Field(record.FieldEnds))]
+		_, by, _ := strings.Cut(r.Origin(), record.Withdrawn+"/")
+		unknown := by != "" && !slices.Contains(w.contents.Amendments, by) // a third site can bring one ahead of the sender's own file
+		return !w.newest || unknown || withdrawer(r.Origin()) != w.contents.sender() || w.endedBySender[w.site.abroad(r.Field(record.FieldEnds))]
 	})
 }
 

@@ -37,7 +37,7 @@ func OpenPhoneWith(keys KeyStore, dir string, options diskstore.Options) (*Store
 	return st, nil
 }
 
-// decryptPhone draws a key only for a store that has no encrypted record, and saves it before any is put.
+// decryptPhone draws a key only for a store that has no encrypted record, and its disk takes none until that is saved.
 func decryptPhone(beneath *diskstore.Store, keys KeyStore, owner bool) (*Store, error) {
 	key, err := keys.Load()
 	fresh := errors.Is(err, ErrNoKey) && !cryptstore.HasEncrypted(beneath)
@@ -47,17 +47,23 @@ func decryptPhone(beneath *diskstore.Store, keys KeyStore, owner bool) (*Store, 
 	if err != nil {
 		return nil, err
 	}
-	if fresh && owner {
-		if err := keys.Save(key); err != nil {
-			return nil, err
-		}
-	}
 	st, err := decrypt(beneath, key)
-	if err == nil && owner {
-		_ = keys.Save(key) // a phone with a full disk must still start, on the copy that it has
-		st.startUpgrade(beneath)
+	if err != nil || !owner {
+		return st, err
 	}
-	return st, err
+	// A phone with a full disk must still start, and hand over what it has.
+	unsaved := keys.Save(key) != nil && fresh
+	beneath.SetFull(unsaved)
+	st.startUpgradeAfter(beneath, func() error {
+		if !unsaved {
+			return nil
+		}
+		err := keys.Save(key)
+		unsaved = err != nil
+		beneath.SetFull(unsaved)
+		return err
+	})
+	return st, nil
 }
 
 // ErasePhone deletes the store of a phone that has retired, and destroys its key. The key goes last, so that a power cut

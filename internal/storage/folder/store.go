@@ -47,10 +47,15 @@ func decrypt(beneath *diskstore.Store, key [32]byte, earlier ...[32]byte) (*Stor
 
 // startUpgrade encrypts, in the background, whatever an earlier release or an earlier kit left in the store.
 func (s *Store) startUpgrade(beneath *diskstore.Store) {
+	s.startUpgradeAfter(beneath, func() error { return nil })
+}
+
+// startUpgradeAfter is startUpgrade with a first step, which is tried again like the rest.
+func (s *Store) startUpgradeAfter(beneath *diskstore.Store, first func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		for s.Upgrade(ctx, beneath.PurgeNow) != nil || s.Rekey(ctx, beneath.PurgeNow) != nil {
+		for first() != nil || s.Upgrade(ctx, beneath.PurgeNow) != nil || s.Rekey(ctx, beneath.PurgeNow) != nil {
 			select {
 			case <-ctx.Done():
 				return

@@ -57,9 +57,9 @@ export async function takenWarning(key) {
 export function registerForm(ward, wristband) {
   /** @param {Body} filled */
   const prepare = async ({ wristband, ...body }) => {
-    const taken = await wearer(String(wristband));
-    const key = taken?.key ?? String(wristband);
-    const warnings = [...(taken ? [await takenWarning(key)] : []), ...(await wardWarnings(body))];
+    const { wearer: taken, doubts } = await call("checkWristband", String(wristband));
+    const key = taken ?? String(wristband);
+    const warnings = [...(taken ? [await takenWarning(key)] : doubts), ...(await wardWarnings(body))];
     return { entity: patient(key), body: { ...body, admit: true }, warnings, next: chartScreen(key) };
   };
   const fields = [

@@ -7,6 +7,7 @@ import { required, text } from "../forms/fields.js";
 import { listStanding } from "../lacks.js";
 import { open } from "../navigation.js";
 import { button, empty, section } from "../parts.js";
+import { reading } from "../reading.js";
 import { siteNow } from "../time.js";
 import { capital, dotted, reason, when } from "../words.js";
 import { chartScreen } from "./chart.js";
@@ -122,9 +123,11 @@ export function bloodScreen() {
  * @returns {Screen}
  */
 export function unitScreen(key) {
-  const query = { key, lines: linesAtATime };
+  const query = { key, lines: linesAtATime, tentative: true };
+  const { note, seen } = reading();
   const draw = async () => {
     const unit = await call("unit", query);
+    note(unit);
     return [
       h("div", { class: "row" }, label(unit)),
       ...caveats(unit),
@@ -142,5 +145,5 @@ export function unitScreen(key) {
       ...history(unit, query),
     ];
   };
-  return { title: t("blood.unit"), live: true, draw };
+  return { title: t("blood.unit"), live: true, draw, seen };
 }

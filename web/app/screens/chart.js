@@ -13,6 +13,7 @@ import { restrictedNoteForm } from "../forms/restricted.js";
 import { taskForm, theatreForm, tourniquetForm } from "../forms/task.js";
 import { open, refresh } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
+import { reading } from "../reading.js";
 import { hasCarers, mayWrite } from "../role.js";
 import { vitalsText } from "../words.js";
 import { drugSection } from "./drugs.js";
@@ -55,7 +56,8 @@ const actions = () => ({
  * @returns {Screen}
  */
 export function chartScreen(key) {
-  const query = { key, lines: linesAtATime };
+  const query = { key, lines: linesAtATime, tentative: true };
+  const { note, seen } = reading();
   let meant = false; // the wristband is right, though it has no records
   const openAnyway = () => {
     meant = true;
@@ -63,6 +65,7 @@ export function chartScreen(key) {
   };
   const draw = async () => {
     const chart = await call("chart", query);
+    note(chart);
     if (chart.records === 0 && !meant) return unknownWristband(chart, openAnyway);
     const { keys, complaint } = chart;
     const buttons = Object.entries(actions())
@@ -88,5 +91,5 @@ export function chartScreen(key) {
       ...history(chart, query),
     ];
   };
-  return { title: t("chart.title"), live: true, draw };
+  return { title: t("chart.title"), live: true, draw, seen };
 }

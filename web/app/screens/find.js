@@ -12,6 +12,8 @@ import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Found, Match } from "../types.js" */
 
+const searchAgainMs = 1000; // while what was found may be out of date
+
 /** @param {Match} match */
 export function matchRow({ key, name, ward }) {
   const label = h(
@@ -28,9 +30,10 @@ export function matchRow({ key, name, ward }) {
  * @param {string} text
  * @param {string} ward
  */
-function listed({ matches, more, exact, units }, text, ward) {
+function listed({ lacks, matches, more, exact, units }, text, ward) {
   const nothing = matches.length + units.length === 0;
   return [
+    lacks !== "" && h("p", { class: "lacks caution", role: "status" }, lacks),
     more > 0 &&
       h("p", { class: "lacks caution" }, t("find.showing", { shown: matches.length, all: matches.length + more })),
     matches.map(matchRow),
@@ -52,13 +55,17 @@ function listed({ matches, more, exact, units }, text, ward) {
  */
 export function findScreen(ward) {
   const results = h("div");
+  let again = 0;
   const input = h("input", { type: "search", dir: "auto", maxlength: 80, oninput: search });
 
   async function search() {
     const text = input.value.trim();
     const found = text ? await call("find", text) : undefined;
     if (text !== input.value.trim()) return undefined; // a later search is on its way
-    fill(results, found && listed(found, text, ward));
+    const drawn = h("div", {}, found && listed(found, text, ward));
+    if (!drawn.isEqualNode(results.firstChild)) fill(results, drawn);
+    clearTimeout(again);
+    if (found?.lacks) again = window.setTimeout(() => input.isConnected && search(), searchAgainMs);
     return found;
   }
 

@@ -4,7 +4,7 @@ import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { choice, pair, read, text, tick } from "../forms/fields.js";
 import { patient } from "../forms/form.js";
-import { takenWarning, wearer } from "../forms/identity.js";
+import { takenWarning } from "../forms/identity.js";
 import { current, open } from "../navigation.js";
 import { button, triageTag } from "../parts.js";
 import { record } from "../record.js";
@@ -22,12 +22,12 @@ const longestWristband = 60;
 
 /**
  * Writes one casualty's records. The engine keeps each once for a token, so a second attempt adds only what the first did not.
- * @param {{ key: string, token: string, arrives: boolean, category: string, details: Body }} casualty
+ * @param {{ key: string, token: string, registration?: Body, category: string, details: Body }} casualty
  */
-async function recordCasualty({ key, token, arrives, category, details: { theatre, ...details } }) {
+async function recordCasualty({ key, token, registration, category, details: { theatre, ...details } }) {
   /** @type {(kind: string, body: Body) => Promise<void>} */
   const write = (kind, body) => record({ ...patient(key), kind, body, form: `${token} ${kind}` });
-  if (arrives) await write("register", { ...details, admit: true });
+  if (registration) await write("register", { ...details, ...registration });
   await write("triage", { category });
   if (theatre) await write("task", { task: "theatre", text: details.complaint, due: siteNow() });
 }
@@ -46,26 +46,41 @@ function presentState({ triage, complaint, stays }) {
 }
 
 /**
- * Finds out whether a wristband is already somebody's. A patient who is in care is only triaged again.
+ * How to register what was typed of a patient who is in care, if anything was. Another sex or age than the chart's is
+ * written as an arrival, so that the two are compared and neither is lost: it may be somebody else.
+ * @param {Chart} chart
+ * @param {Body} details
+ * @returns {Body | undefined}
+ */
+function furtherDetails(chart, { sex, age, complaint }) {
+  const otherSex = sex && chart.sex && chart.sex !== "unknown" && sex !== chart.sex;
+  if (otherSex || (age && chart.age && age !== chart.age)) return { admit: true };
+  return (sex ?? age ?? complaint) ? {} : undefined;
+}
+
+/**
+ * Finds out whether a wristband is already somebody's. A patient who is in care is triaged again, and keeps their place.
  * @param {string} wristband
  * @param {Body} details
+ * @param {string} ward
+ * @returns {Promise<{ key: string, registration?: Body, queued?: boolean, warning?: string, doubts?: string[] }>}
  */
-async function checkWristband(wristband, details) {
+async function checkWristband(wristband, details, ward) {
   if (!wristband) throw new Error(t("surge.needs_wristband"));
   if (wristband.length > longestWristband) throw new Error(t("surge.not_a_wristband"));
-  const taken = await wearer(wristband);
-  if (!taken) return { key: wristband, arrives: true };
-  const chart = await call("chart", { key: taken.key, lines: 0 });
-  const described = Boolean(details.sex ?? details.age ?? details.complaint);
-  const arrives = Boolean(chart.discharged) || chart.records === 0 || described;
+  const arrival = { admit: true, ward: ward || undefined };
+  const { wearer: key, doubts } = await call("checkWristband", wristband);
+  if (!key) return { key: wristband, registration: arrival, doubts };
+  const chart = await call("chart", { key, lines: 0 });
+  const registration = chart.discharged || chart.records === 0 ? arrival : furtherDetails(chart, details);
   const queued = chart.tasks.some(({ kind, due }) => kind === "theatre" && due <= siteNow());
-  return { key: taken.key, arrives, queued, warning: `${await takenWarning(taken.key)} ${presentState(chart)}` };
+  return { key, registration, queued, warning: `${await takenWarning(key)} ${presentState(chart)}` };
 }
 
 /**
  * The form for one casualty.
  * @param {string} ward
- * @param {(key: string, category: string, scannerTypes: boolean) => void} done
+ * @param {(key: string, category: string, scannerTypes: boolean, doubts: string[]) => void} done
  */
 function casualtyForm(ward, done) {
   const messages = h("div", { role: "alert" });
@@ -93,7 +108,7 @@ function casualtyForm(ward, done) {
    */
   async function attempt(category, warned) {
     const { wristband: typed = "", ...details } = read(form);
-    const { key, arrives, queued, warning } = await checkWristband(String(typed), details);
+    const { key, registration, queued, warning, doubts = [] } = await checkWristband(String(typed), details, ward);
     if (queued) delete details.theatre;
     if (warning && warning !== warned) {
       const onclick = (/** @type {Event} */ press) => deliberate(press) && submit(category, warning);
@@ -104,8 +119,8 @@ function casualtyForm(ward, done) {
     }
     const token = (tokens[`${key} ${category}`] ??= crypto.randomUUID());
     const alias = key === madeUp.key ? madeUp.alias : undefined;
-    await recordCasualty({ key, token, arrives, category, details: { ...details, alias, ward: ward || undefined } });
-    done(key, category, scannerTypes);
+    await recordCasualty({ key, token, registration, category, details: { ...details, alias } });
+    done(key, category, scannerTypes, alias ? [] : doubts);
   }
 
   /** One attempt is made at a time, on answers that cannot change under it. @type {typeof attempt} */
@@ -144,11 +159,12 @@ function casualtyForm(ward, done) {
 export function intakeScreen(ward) {
   const [last, next] = [h("div", { role: "status" }), h("div")];
   /** @type {Parameters<typeof casualtyForm>[1]} */
-  const done = (key, category, scannerTypes) => {
+  const done = (key, category, scannerTypes, doubts) => {
     const label = [triageTag({ triage: { category } }), t("surge.last", { wristband: key })];
     fill(
       last,
       button(label, () => open(chartScreen(key)), "row"),
+      doubts.map((doubt) => h("p", { class: "lacks caution" }, doubt)),
     );
     fill(next, casualtyForm(ward, done));
     screen.unrecorded = undefined;

@@ -108,6 +108,12 @@ func (c *Cache) Finished(entity event.Entity) bool {
 	return !listed && !slices.ContainsFunc(c.stamps(entity), news) && !c.Unreadable(entity)
 }
 
+// HasLeft reports whether the list shows that a patient has left the ward on their card, though no record here may.
+func (c *Cache) HasLeft(entity event.Entity) bool {
+	card := c.Card(entity)
+	return card.Ward != "" && c.list.Header.Held.Has(card.Placed) && c.Behind(entity) && c.Finished(entity)
+}
+
 // Exclude keeps some positions out of every chart. They are not stored, and no chart is reported as changed.
 func (c *Cache) Exclude(void event.Spans) { c.void = void }
 

@@ -1,0 +1,15 @@
+# X2. A short label hides wrong blood
+
+**Found by** an independent tester (a model). A+ cells received as `WBB-014-RC` went to an O+ patient as `WBB-014`, with no hazard.
+
+**Cause.** A unit with no receipt has no group, so the check found no clash, and that read as a pass.
+
+**Fix.** Such a transfusion raises the hazard `unreceived`. Making both labels one donation was not tried: phones store hashes of each donation, so it needs a new kind of directory volume.
+
+**Test.** `TestBloodWithNoReceiptIsAHazardUntilItIsChecked`.
+
+**Cost.** A site that records no receipts has a hazard for each transfusion. The real bag stays in stock until the transfusion is corrected.
+
+**What failed.** At first a phone that had been closed raised the hazard for a unit whose receipt it merely lacked. It now does so only if it has the whole unit, or the server lists it.
+
+That alone hid true hazards. A transfusion reaches a phone before the list that names its unit, so the patient's line was folded in doubt, and nothing had it folded again. `TestAppsKeepTheirWritesAndAgreeWithTheServerThroughOutages` showed it at 3 of 16 seeds. The first guess, that the doubt was too wide, was wrong: it was right, and never lifted. A unit that comes onto the list is now folded again, with its patients.
