@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
+import { checkedWithServer } from "./ward.js";
 
 test("a browser's own storage", async (t) => {
   const site = await Site.found();
@@ -19,6 +20,7 @@ test("a browser's own storage", async (t) => {
   await phone.page.getByLabel("Invitation link").fill(site.run("invite", "--name", "blue", "--ward", "A"));
   await phone.press("Join");
   await phone.enterPin();
+  await checkedWithServer(phone); // or Register would ask whether the wristband is free
   await site.stop();
   await phone.record("Register", { Wristband: "P-1", Name: "Casualty" });
 

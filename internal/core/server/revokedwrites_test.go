@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -33,7 +34,16 @@ func mislaid(t *testing.T) (s *site, author handset, photo event.Event) {
 	photo.Body = fmt.Appendf(nil, `{"data":"%x"}`, pixels)
 	photo.ID = must(author.Write(s.now, event.Write{Entities: photo.Entities, Kind: photo.Kind, Body: photo.Body}))
 	photo.Time = s.now.Wall
+	// The server dies once the author has the index, and before the body's stamped copy follows.
+	indexed := false
+	s.passes = func(m wire.Message) bool {
+		arrives := !indexed
+		_, isRuns := m.(*wire.Runs)
+		indexed = indexed || isRuns
+		return arrives
+	}
 	s.run(2 * time.Second)
+	s.passes = nil
 	s.replace()
 	s.wake(phones[:4]...)
 	check(t, s.server.Revoke("mislaid"))
