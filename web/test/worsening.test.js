@@ -77,7 +77,7 @@ test("a patient who is getting worse", async (t) => {
     for (const phone of [amal, bea]) await phone.sees("No server, but in touch with other phones.");
     await amal.openChart("P-3");
     await amal.press("Trends, fluids and labs");
-    await amal.record("Vitals", { Pulse: "135", "BP systolic": "82", "SpO₂ %": "93", "Oxygen, L/min": "4" });
+    await amal.record("Vitals", { Pulse: "135", "BP systolic": "82", "SpO₂ %": "93", "Oxygen, L/min (0 on air)": "4" });
     await boardIs(bea, ["Layla", "Omar", "Noor"]);
     await bea.sees("See now: NEWS2 is 10");
   });

@@ -30,10 +30,11 @@ var (
 		"ninguno", "ninguna", "ninguna conocida", "sin alergias", "sin alergias conocidas", "sin alergias medicamentosas conocidas",
 		"ні", "немає", "нема", "алергій немає", "відомих алергій немає", "відомих алергій на ліки немає",
 		"لا", "لا يوجد", "لا توجد", "لا توجد حساسية", "لا يوجد حساسية", "لا حساسية", "لا حساسية دوائية معروفة")
-	// notDrugs are the words for common allergies to no drug, and for reactions. They need not stop the form for every drug.
-	notDrugs = spellings("latex لاتكس латекс plaster plasters tape pollen dust shellfish " +
-		"allergic reaction rash hives urticaria itch itching swelling anaphylaxis nausea vomiting mild moderate severe " +
-		"allergique éruption urticaire anaphylaxie alérgico alérgica erupción anafilaxia висип анафілаксія طفح")
+	// otherAllergens are the common ones that are no drug. They need not stop the form for every drug.
+	otherAllergens = spellings("latex لاتكس латекс plaster plasters tape pollen dust shellfish")
+	// remarks say what an allergy did, or when. They name no substance, and so clear no drug.
+	remarks = spellings("allergic reaction rash hives urticaria itch itching swelling anaphylaxis nausea vomiting mild moderate severe " +
+		"child childhood allergique éruption urticaire anaphylaxie alérgico alérgica erupción anafilaxia висип анафілаксія طفح")
 	// blanks are what a registration's list of allergies has where nobody has asked.
 	blanks = []string{"", "-", "false", "unknown", "n/a", "nk"}
 )
@@ -51,20 +52,41 @@ func isAmong(phrases []string, written string) bool {
 
 var betweenAllergies = strings.NewReplacer(";", ",", "،", ",", "؛", ",", "，", ",", "\n", ",", " and ", ",", " & ", ",", " et ", ",", " y ", ",")
 
-// canCheck reports whether a drug that matches nothing in an allergy's text is thereby clear of it. The text may list several.
-func (t *Table) canCheck(substance string, drug *name) bool {
+// allergensIn divides an allergy's text into the items that it lists.
+func (t *Table) allergensIn(substance string) (items []*name) {
 	for part := range strings.SplitSeq(betweenAllergies.Replace(strings.ToLower(substance)), ",") {
-		one := t.name(part)
-		if _, harmful := harms(drug, one); harmful {
+		oneDrug := t.drug(part).listed // as amoxicillin/clavulanate is
+		divides := func(r rune) bool { return (r == '/' || r == '+') && !oneDrug }
+		for item := range strings.FieldsFuncSeq(part, divides) {
+			if strings.TrimSpace(item) != "" {
+				items = append(items, t.name(item))
+			}
+		}
+	}
+	return items
+}
+
+// canCheck reports whether a drug that matches nothing in an allergy's text is thereby clear of it. The text must name
+// some substance, and each of its items must be a known substance or a mere remark.
+func (t *Table) canCheck(substance string, drug *name) bool {
+	isRemark := func(word string) bool { return slices.Contains(remarks, word) }
+	mayBeDrug := func(word string) bool { return !slices.Contains(otherAllergens, word) }
+	items := slices.DeleteFunc(t.allergensIn(substance), func(item *name) bool {
+		return item.key != "" && len(slices.DeleteFunc(spellings(item.written), isRemark)) == 0
+	})
+	for _, item := range items {
+		if _, harmful := harms(drug, item); harmful {
 			return false // such as "sulfate", which in the whole text passed for a salt
 		}
 		// A drug that is known to be in no class cannot share one with another listed drug.
-		apart := one.identified() && len(drug.classes) == 0 && t.classed(drug, nil)
-		if strings.TrimSpace(part) != "" && !apart && !t.classed(one, notDrugs) {
+		apart := item.identified() && len(drug.classes) == 0 && t.classed(drug)
+		others := slices.DeleteFunc(t.unplaced(item), isRemark)
+		known := (item.namesKnownDrug() || len(others) > 0) && !slices.ContainsFunc(others, mayBeDrug)
+		if !apart && !known {
 			return false
 		}
 	}
-	return true
+	return len(items) > 0
 }
 
 // ReadAllergy reads an allergy's record. One whose substance is not found is still shown, as a prompt to look.
@@ -145,8 +167,8 @@ func DescribeAllergy(r *record.Record) phrase.Phrase {
 		return phrase.Say("allergy.none")
 	}
 	clinical, verification := AllergyStatus(r)
-	remarks := phrase.Join(phrase.Comma, a.Reaction, phrase.Term("severity", a.Severity), strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
-	return phrase.Join(" ", title, a.Substance, phrase.Bracketed(remarks))
+	details := phrase.Join(phrase.Comma, a.Reaction, phrase.Term("severity", a.Severity), strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
+	return phrase.Join(" ", title, a.Substance, phrase.Bracketed(details))
 }
 
 // harms reports whether a drug may harm someone who is allergic to a substance. If that is by class, it names the class.

@@ -26,6 +26,18 @@ func TestEachAllergyInOneBoxIsCheckedOrSaidNotToBe(t *testing.T) {
 		{"Penicillin (severe rash), latex", "morphine", ""},
 		{"sulfa drugs; NSAIDs", "Paracetamol 1 g IV", ""},
 		{"local anaesthetics", "morphine", ""},
+		{"anaphylaxis to injection", "amoxicillin", "was not recognised"},
+		{"severe rash", "amoxicillin", "was not recognised"},
+		{"LA - anaphylaxis", "lidocaine", "was not recognised"},
+		{"latex, LA - anaphylaxis", "lidocaine", "was not recognised"},
+		{"morphine/LA", "lidocaine", "was not recognised"},
+		{"latex; rash with tablets", "amoxicillin", "was not recognised"},
+		{"penicillin + antibiotics", "gentamicin", "was not recognised"},
+		{"aspirin antibiotics", "gentamicin", "was not recognised"},
+		{"penicillin, severe rash", "morphine", ""},
+		{"Penicillin (as a child)", "morphine", ""},
+		{"penicillin antibiotics", "morphine", ""},
+		{"amoxicillin/clavulanate", "morphine", ""},
 	} {
 		w := newWard(t)
 		w.write("allergy", `{"substance":%q}`, c.allergy)
@@ -68,6 +80,23 @@ func TestAMaximumHoldsHoweverItsDrugIsWritten(t *testing.T) {
 		{"morphine IV | 10 mg\nmorphine oral | 100 mg", "morphine oral", "", ""},
 		{"morphine | 10 mg\nmorphine MR | 100 mg", "Morphine MR tablets", "", ""},
 		{"lidocaine | 200 mg", "Lidocaine 2% inj", "", ""},
+		{"midazolam oral solution | 20 mg", "midazolam oral solution", "NG", "is over"},
+		{"midazolam IV | 20 mg", "midazolam", "IM", "20 mg (midazolam IV)"},
+		{"morphine inj | 10 mg\nmorphine tabs | 100 mg", "morphine tablets", "", ""},
+		{"morphine injection | 10 mg\nmorphine tablets | 100 mg", "morphine", "NG", ""},
+		{"morphine inj | 10 mg\nmorphine tabs | 100 mg", "morphine", "SC", "is over"},
+		{"morphine inj | 10 mg\nmorphine tabs | 100 mg", "morphine", "", "is over"},
+		{"morphine inj | 10 mg\nmorphine tabs | 100 mg", "morphine tabs", "IV", "is over"},
+		{"morphine syrup | 10 mg\nmorphine tabs | 100 mg", "morphine tabs", "oral", ""},
+		{"morphine | 10 mg\nmorphine tabs | 100 mg", "morphine tabs", "", ""},
+		{"morphine | 60 mg/day\nmorphine tabs | 100 mg", "morphine tabs", "", "in 24 hours"},
+		{"morphine | 10 mg\nmorphine inj | 100 mg IM", "morphine inj", "IV", "is over"},
+		{"morphine | 100 mg\nmorphine IV | 10 mg", "morphine", "IV", "is over"},
+		{"morphine | 100 mg\nmorphine PCA | 1 mg", "morphine", "IV", ""},
+		{"morphine | 100 mg", "morphine PCA", "IV", ""},
+		{"paracetamol | 1 g", "paracetamol suppository", "", ""},
+		{"lidocaine | 200 mg\nadrenaline | 1 mg", "lidocaine with adrenaline", "", ""},
+		{"lidocaine with adrenaline | 500 mg\nadrenaline | 1 mg", "adrenaline in normal saline", "", "is over"},
 	} {
 		w := newWard(t)
 		w.table = c.rows
@@ -154,4 +183,30 @@ func TestADoseWithinItsOrdersRangeDrawsNoWarning(t *testing.T) {
 	w.warns("", "drug_dose", `{"order":%q,"dose":"2500 mcg"}`, order)
 	w.warns("The order is for", "drug_dose", `{"order":%q,"dose":"6 mg"}`, order)
 	w.warns("The order is for", "drug_dose", `{"order":%q,"dose":"2 mg"}`, order)
+}
+
+func TestAMixtureCountsOnlyAsTheDrugThatItsAmountIsOf(t *testing.T) {
+	w := newWard(t)
+	w.table = "adrenaline | 5 mg/day\ntramadol | 400 mg/day\nlidocaine | 300 mg/day"
+	w.write("drug_order", `{"drug":"morphine in normal saline","dose":"5 mg","shape":"as_needed","min_every_h":8,"max_daily":"30 mg"}`)
+	for _, drug := range []string{"ceftriaxone in normal saline", "unheardofol in normal saline", "tramadol + paracetamol"} {
+		w.write("drug_dose", `{"drug":%q,"dose":"1 g"}`, drug)
+	}
+	w.write("drug_dose", `{"drug":"lidocaine with adrenaline","dose":"200 mg"}`)
+	w.expect("morphine's wait", w.chart().Orders[0].NotBefore, int64(0))
+	w.warns("", "drug_dose", `{"drug":"morphine in normal saline","dose":"5 mg"}`)
+	w.wait(5 * time.Hour)
+	w.warns("", "drug_dose", `{"drug":"adrenaline","dose":"0.5 mg"}`)
+	w.warns("400 mg in 24 hours", "drug_dose", `{"drug":"lidocaine","dose":"200 mg"}`)
+	w.warns("not checked against", "drug_dose", `{"drug":"tramadol","dose":"50 mg"}`)
+}
+
+func TestADoseCountsTowardsADailyMaximumUnlessItHasARowOfItsOwn(t *testing.T) {
+	for rows, want := range map[string]string{"morphine IV | 30 mg/day": "in 24 hours", "morphine IV | 30 mg/day\nmorphine tabs | 90 mg/day": ""} {
+		w := newWard(t)
+		w.table = rows
+		w.write("drug_dose", `{"drug":"morphine","dose":"30 mg","route":"NG"}`)
+		w.wait(5 * time.Hour)
+		w.warns(want, "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
+	}
 }

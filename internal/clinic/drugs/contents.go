@@ -3,6 +3,7 @@ package drugs
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic/words"
@@ -15,17 +16,17 @@ type contents struct {
 	rest  []string // the words that are neither of those drugs nor qualifiers
 }
 
-// qualifiers say which salt or form of a drug is meant, or only join other words. Routes and amounts are qualifiers too.
+// qualifiers say which salt of a drug is meant, or only join other words. Forms, routes and amounts are qualifiers too.
 var qualifiers = slices.Concat(fillers, spellings(
-	"inj injectable tab tabs cap caps capsule capsules amp ampoule vial solution syrup suspension powder infusion bolus of for to or "+
-		"acide chlorhydrate sodique potassique comprimé comprimés gélule sirop allergie médicament médicaments et ou de du d à au aux le la les l "+
+	"of for to or with acide chlorhydrate sodique potassique allergie médicament médicaments et ou de du d à au aux avec le la les l "+
 		"ácido sulfato clorhidrato fosfato citrato acetato tartrato maleato sodio sódico sódica potasio potásico potásica "+
-		"inyectable inyección comprimido comprimidos jarabe alergia medicamento medicamentos y o a al el los las "+
-		"кислота сульфат гідрохлорид фосфат цитрат ацетат тартрат малеат натрію калію розчин таблетки алергія і й та на "+
-		"حمض سلفات كبريتات هيدروكلوريد فوسفات سيترات أسيتات صوديوم الصوديوم بوتاسيوم البوتاسيوم حقن حقنة أقراص شراب حساسية من و"))
+		"alergia medicamento medicamentos y o a al con el los las "+
+		"кислота сульфат гідрохлорид фосфат цитрат ацетат тартрат малеат натрію калію алергія і й та на "+
+		"حمض سلفات كبريتات هيدروكلوريد فوسفات سيترات أسيتات صوديوم الصوديوم بوتاسيوم البوتاسيوم حساسية من و"))
 
 func isQualifier(word string) bool {
-	return slices.Contains(qualifiers, word) || routeCodes[word] != "" || isUnit(word)
+	_, isForm := formOf(word)
+	return isForm || slices.Contains(qualifiers, word) || routeCodes[word] != "" || isUnit(word)
 }
 
 // A listing is one name of a listed drug.
@@ -72,18 +73,35 @@ func (c contents) identified() bool {
 	return len(c.drugs) > 0 && !slices.ContainsFunc(c.rest, mayNameSubstance)
 }
 
-// classed reports whether the table can say, of all that a name has, which classes it is in. Some words may be passed over.
+// diluents are the keys of the fluids that other drugs are given in.
+var diluents = []string{spellingKey("sodium chloride"), spellingKey("glucose"), spellingKey("Ringer's lactate")}
+
+// measured gives the drugs that an amount under this name can be of. It is not of the fluid that a drug is given in, nor of
+// the adrenaline that is added to a local anaesthetic.
+func (c contents) measured() []string {
+	drugs := slices.DeleteFunc(slices.Clone(c.drugs), func(key string) bool { return slices.Contains(diluents, key) })
+	if len(drugs) == 0 && c.identified() {
+		return c.drugs
+	}
+	if len(drugs) > 1 && (slices.Contains(drugs, spellingKey("lidocaine")) || slices.Contains(drugs, spellingKey("bupivacaine"))) {
+		return slices.DeleteFunc(drugs, func(key string) bool { return key == spellingKey("adrenaline") })
+	}
+	return drugs
+}
+
+// classed reports whether the table can say, of all that a name has, which classes it is in.
 // It can say that of a built-in drug, even one in no class. A drug that a site has only listed could be in any.
-func (t *Table) classed(n *name, passedOver []string) bool {
+func (t *Table) classed(n *name) bool { return n.namesKnownDrug() && len(t.unplaced(n)) == 0 }
+
+func (n *name) namesKnownDrug() bool { return len(n.drugs)+len(n.classes) > 0 }
+
+// unplaced gives the words of a name that may be of a substance, and are neither of a built-in drug nor in a class.
+func (t *Table) unplaced(n *name) []string {
 	all := slices.Clone(n.rest)
 	for _, key := range n.drugs {
 		all = append(all, t.newWords[key]...)
 	}
-	unplaced := func(word string) bool {
-		return mayNameSubstance(word) && !slices.Contains(passedOver, word) && !n.hasClassBy(word)
-	}
-	knowsSome := len(n.drugs)+len(n.classes) > 0 || slices.ContainsFunc(all, func(word string) bool { return slices.Contains(passedOver, word) })
-	return knowsSome && !slices.ContainsFunc(all, unplaced)
+	return slices.DeleteFunc(all, func(word string) bool { return !mayNameSubstance(word) || n.hasClassBy(word) })
 }
 
 // hasClassBy reports whether a word of the name is one by which it is in a class.
@@ -95,4 +113,21 @@ func (n *name) hasClassBy(word string) bool {
 // shares reports whether two names have a substance in common.
 func (n *name) shares(other *name) bool {
 	return slices.ContainsFunc(n.counted, func(key string) bool { return slices.Contains(other.counted, key) })
+}
+
+// mayRepeat reports whether doses under two names may be of one substance.
+func (n *name) mayRepeat(other *name) bool {
+	if mixed := len(n.measured()) < len(n.drugs) || len(other.measured()) < len(other.drugs); mixed {
+		active, otherActive := n.withoutAdditives(), other.withoutAdditives()
+		return active.resembles(&otherActive)
+	}
+	return n.resembles(other)
+}
+
+func (n *name) withoutAdditives() name {
+	active := name{words: slices.DeleteFunc(slices.Clone(n.rest), func(word string) bool { return !mayNameSubstance(word) })}
+	for _, key := range n.measured() {
+		active.words = append(active.words, slices.DeleteFunc(strings.Fields(key), isQualifier)...)
+	}
+	return active
 }

@@ -136,7 +136,7 @@ func (o *order) countTowardsMaximum(ofDrug []*dose) {
 		if d.At <= ofDrug[len(ofDrug)-1].At-day {
 			break
 		}
-		given := parseAmount(d.asOrdered().Dose)
+		given := d.amountOf(o.name)
 		if !given.comparableTo(most) {
 			given = amount{}
 		}

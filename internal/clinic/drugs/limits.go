@@ -17,6 +17,7 @@ type limit struct {
 	route        string        // empty for any
 	source       phrase.Phrase // whose maximum it is, and how it was written
 	row          string        // the drug as the site's table names it
+	manner       manner        // what that name says of how it is given
 }
 
 // parseLimit reads one of a site's maximums, such as "10 mg", "0.2 mg/kg IV" or "4 g/day".
@@ -38,24 +39,52 @@ func parseLimit(written string) (limit, error) {
 }
 
 // limitsOf gives the site's maximums for each drug in a name, by a route. If the route is not known, they all hold.
-// A drug with no maximum in its own row has those of the rows that it is part of, or that are part of it.
+// A drug with no maximum in its own rows has those of the rows that it is part of, or that are part of it.
 func (t *Table) limitsOf(drug *name, route string) (all []limit) {
+	given := mannerOf(drug.written, route)
 	if route == "" {
-		route, _ = parseRoute(drug.key)
+		route, _ = parseRoute(drug.written)
 	}
-	for _, key := range drug.drugs {
-		all = append(all, t.limits[key]...)
-		if len(t.limits[key]) > 0 {
-			continue
-		}
-		for _, related := range slices.Concat(t.bases[key], t.variants[key]) {
-			for _, l := range t.limits[related] {
-				l.source = phrase.Join(" ", l.source, phrase.Bracketed(l.row))
-				all = append(all, l)
+	for _, key := range drug.measured() {
+		limits := slices.Clone(t.limits[key])
+		if len(limits) == 0 {
+			for _, related := range slices.Concat(t.rows[key].measured(), t.variants[key]) {
+				limits = append(limits, t.limits[related]...)
 			}
 		}
+		limits = slices.DeleteFunc(limits, func(l limit) bool { return compareRoutes(l.route, route) == differ })
+		for _, l := range limits {
+			// A title chooses among a drug's rows. It never leaves a dose with no maximum.
+			fitsBetter := func(other limit) bool {
+				return other.daily == l.daily && other.perKg == l.perKg && aptnessOf(other.manner, given) > aptnessOf(l.manner, given)
+			}
+			if slices.ContainsFunc(limits, fitsBetter) {
+				continue
+			}
+			if t.generics[spellingKey(l.row)] != key || len(drug.drugs) > 1 {
+				l.source = phrase.Join(" ", l.source, phrase.Bracketed(l.row))
+			}
+			all = append(all, l)
+		}
 	}
-	return slices.DeleteFunc(all, func(l limit) bool { return compareRoutes(l.route, route) == differ })
+	return all
+}
+
+// countsTowards reports whether a dose of a drug counts towards one of its daily maximums. It does unless it was given
+// by another route than that maximum's, or the site's table has a daily maximum for it in another row.
+func (t *Table) countsTowards(most limit, d *dose) bool {
+	route := d.asOrdered().Route
+	own := slices.DeleteFunc(t.limitsOf(d.name, route), func(l limit) bool { return !l.daily })
+	inRow := most.row == "" || len(own) == 0 || slices.ContainsFunc(own, func(l limit) bool { return l.row == most.row })
+	return inRow && compareRoutes(most.route, route) != differ
+}
+
+// amountOf gives how much of a drug a dose had. That is not known of one drug in a mixture.
+func (d *dose) amountOf(drug *name) amount {
+	if mixture := d.name.measured(); len(mixture) > 1 && !slices.Equal(mixture, drug.measured()) {
+		return amount{}
+	}
+	return parseAmount(d.asOrdered().Dose)
 }
 
 // dosesOf gives the doses that count as a drug under any of its names, in the order of their giving.
@@ -85,15 +114,15 @@ func (l *List) dosesOf(drug *name) []*dose {
 	return slices.Compact(all)
 }
 
-// checkLimits compares one dose, and the total in a day by a route, with some limits. The order may be nil.
-func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(route string) amount) (warnings []phrase.Phrase) {
+// checkLimits compares one dose, and the total in a day, with some limits. The order may be nil.
+func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(limit) amount) (warnings []phrase.Phrase) {
 	if len(limits) > 0 && o != nil && o.Shape == Infusion {
 		return []phrase.Phrase{phrase.Say("limit.infusion")}
 	}
 	for _, l := range limits {
 		given := one
 		if l.daily {
-			given = inADay(l.route)
+			given = inADay(l)
 		}
 		warnings = append(warnings, l.check(given, kg))
 	}
@@ -121,17 +150,16 @@ func (l limit) check(given amount, kg float64) phrase.Phrase {
 	return phrase.Say("limit.over", "amount", given, "limit", named)
 }
 
-// busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, by a route or by any.
+// busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, as a maximum counts it.
 // It is the zero amount if the doses cannot be added up.
-func (l *List) busiestDay(d *dose, route string) amount {
+func (l *List) busiestDay(d *dose, daily limit) amount {
 	own := parseAmount(d.asOrdered().Dose)
 	var near []Counted
 	for _, other := range l.dosesOf(d.name) {
-		full := other.asOrdered()
-		if max(d.At-other.At, other.At-d.At) >= day || compareRoutes(route, full.Route) == differ {
+		if max(d.At-other.At, other.At-d.At) >= day || !l.table.countsTowards(daily, other) {
 			continue
 		}
-		given := parseAmount(full.Dose)
+		given := other.amountOf(d.name)
 		if !given.comparableTo(own) {
 			return amount{}
 		}
@@ -160,7 +188,7 @@ func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phras
 	if len(notes) == 0 {
 		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term("route", route))))
 	}
-	if len(allergies) > 0 && !t.classed(name, nil) {
+	if len(allergies) > 0 && !t.classed(name) {
 		return append(notes, phrase.Say("warning.unclassed", "drug", drug))
 	}
 	for _, a := range allergies {

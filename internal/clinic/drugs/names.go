@@ -12,6 +12,7 @@ import (
 
 // A name is what a table makes of a drug's name, or of an allergy's substance, as somebody wrote it.
 type name struct {
+	written string
 	key     string   // the same for all names of one drug
 	words   []string // the words that identify it, and the generic names of any brands among them
 	classes []string

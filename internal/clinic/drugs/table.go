@@ -34,10 +34,11 @@ type Table struct {
 	generics map[string]string    // the key of each drug, by the spellingKey of each of its names
 	listings map[string][]listing // the same names, by their first words
 	newWords map[string][]string  // of each of a site's drugs, the words that are of no built-in drug
-	// variants has, for a drug such as adrenaline, the site's drugs that have it, such as "adrenaline 1:1000". The reverse is in bases.
-	variants, bases map[string][]string
-	limits          map[string][]limit
-	classes         []class
+	// variants has, for a drug such as adrenaline, the site's drugs that have it, such as "adrenaline 1:1000".
+	variants map[string][]string
+	rows     map[string]contents // what the title of each of a site's drugs has in it
+	limits   map[string][]limit
+	classes  []class
 
 	mu   sync.Mutex
 	read map[string]*name // remembered, since a site writes few names very many times
@@ -60,12 +61,12 @@ func ParseTable(drugs, classes string) (*Table, error) {
 	}
 	t := &Table{
 		source: source, generics: map[string]string{}, listings: map[string][]listing{}, newWords: map[string][]string{},
-		variants: map[string][]string{}, bases: map[string][]string{}, limits: map[string][]limit{}, read: map[string]*name{},
+		variants: map[string][]string{}, rows: map[string]contents{}, limits: map[string][]limit{}, read: map[string]*name{},
 	}
 	err := eachLine(builtInNames, t.addDrug)
 	clear(t.newWords) // each built-in drug is its own, and is known to the classes
 	clear(t.variants)
-	clear(t.bases)
+	clear(t.rows)
 	err = cmp.Or(err, eachLine(drugs, t.addDrug), eachLine(cmp.Or(classes, DefaultClasses), t.addClass))
 	if err != nil {
 		return nil, err
@@ -124,10 +125,7 @@ func (t *Table) addDrug(line string) error {
 		if err != nil {
 			return err
 		}
-		if route, _ := parseRoute(title); l.route == "" {
-			l.route = route
-		}
-		l.row = title
+		l.row, l.manner = title, mannerOf(title, "")
 		t.limits[key] = append(t.limits[key], l)
 	}
 	return nil
@@ -144,9 +142,11 @@ func (t *Table) keyOfRow(title string) (key string, qualified bool) {
 		return has.drugs[0], true
 	}
 	key = spellingKey(title)
-	t.newWords[key], t.bases[key] = has.rest, has.drugs
+	t.newWords[key], t.rows[key] = slices.Clone(has.rest), has
 	for _, base := range has.drugs {
 		t.newWords[key] = append(t.newWords[key], t.newWords[base]...)
+	}
+	for _, base := range has.measured() {
 		t.variants[base] = append(t.variants[base], key)
 	}
 	slices.Sort(t.newWords[key])
@@ -183,15 +183,20 @@ func (t *Table) name(written string) *name {
 		return n
 	}
 	key := spellingKey(written)
-	n := &name{key: cmp.Or(t.generics[key], key), listed: t.generics[key] != "", words: identifyingWords(written), contents: t.contentsOf(written)}
-	for _, drug := range n.drugs {
-		n.counted = append(append(n.counted, drug), t.bases[drug]...)
+	n := &name{
+		written: strings.Clone(written), key: cmp.Or(t.generics[key], key), listed: t.generics[key] != "",
+		words: identifyingWords(written), contents: t.contentsOf(written),
+	}
+	for _, drug := range n.measured() {
+		n.counted = append(append(n.counted, drug), t.rows[drug].measured()...)
 	}
 	if len(n.counted) == 0 {
 		n.counted = []string{n.key}
 	}
-	for _, drug := range n.counted {
-		n.words = append(n.words, slices.DeleteFunc(strings.Fields(drug), isQualifier)...)
+	for _, drug := range n.drugs {
+		for _, generic := range append([]string{drug}, t.rows[drug].drugs...) {
+			n.words = append(n.words, slices.DeleteFunc(strings.Fields(generic), isQualifier)...)
+		}
 	}
 	slices.Sort(n.words)
 	n.words = slices.Compact(n.words)
@@ -207,7 +212,7 @@ func (t *Table) name(written string) *name {
 		clear(t.read)
 	}
 	if len(written) <= longestRemembered {
-		t.read[strings.Clone(written)] = n
+		t.read[n.written] = n
 	}
 	return n
 }

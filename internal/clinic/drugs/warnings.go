@@ -53,7 +53,7 @@ func (l *List) warnOfOrder(o *order, kg float64) []phrase.Phrase {
 	if one.exceeds(parseAmount(o.MaxDaily)) {
 		warnings = append(warnings, phrase.Say("warning.doseOverDaily"))
 	}
-	warnings = append(warnings, checkLimits(l.table.limitsOf(o.name, o.Route), o, kg, one, func(string) amount { return daily })...)
+	warnings = append(warnings, checkLimits(l.table.limitsOf(o.name, o.Route), o, kg, one, func(limit) amount { return daily })...)
 	if i := slices.IndexFunc(l.orders, func(other *order) bool { return other.Current(o.Time) && other.name.shares(o.name) }); i >= 0 {
 		warnings = append(warnings, phrase.Say("warning.alreadyOrdered", "order", l.orders[i].Text))
 	}
@@ -77,7 +77,7 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 			warnings = append(warnings, phrase.Label("limit.unread", written))
 		}
 	}
-	inADay := func(route string) amount { return l.busiestDay(d, route) }
+	inADay := func(daily limit) amount { return l.busiestDay(d, daily) }
 	warnings = append(warnings, checkLimits(limits, d.order, kg, parseAmount(full.Dose), inADay)...)
 	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
 		warnings = append(warnings, phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text))
@@ -111,9 +111,9 @@ func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
 		case harmful:
 			warnings = append(warnings, phrase.Join(" ", phrase.Say("warning.allergic", "substance", phrase.Join(" ", a.Substance, phrase.Bracketed(a.Reaction))),
 				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", class))))
-		case !l.table.classed(name, nil) && !name.identified():
+		case !l.table.classed(name) && !name.identified():
 			unchecked = append(unchecked, phrase.Say("warning.unrecognised", "drug", drug))
-		case !l.table.classed(name, nil) && len(a.name.classes)+len(a.name.drugs) > 0:
+		case !l.table.classed(name) && len(a.name.classes)+len(a.name.drugs) > 0:
 			unchecked = append(unchecked, phrase.Say("warning.unclassed", "drug", drug))
 		case !l.table.canCheck(a.Substance, name):
 			unchecked = append(unchecked, phrase.Say("warning.unrecognisedAllergy", "substance", a.Substance, "drug", drug))
@@ -127,7 +127,7 @@ func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
 // Where the site has no maximum, it is enough that the drug's class is known, or that its allergies have drawn a warning.
 func (l *List) unknownDrug(drug string) phrase.Phrase {
 	name := l.table.drug(drug)
-	excused := len(l.table.limits) == 0 && (len(l.allergies) > 0 || l.table.classed(name, nil))
+	excused := len(l.table.limits) == 0 && (len(l.allergies) > 0 || l.table.classed(name))
 	return phrase.When(drug != "" && !name.identified() && !excused, phrase.Say("warning.unknownDrug", "drug", drug))
 }
 
@@ -174,7 +174,7 @@ func (l *List) tooSoon(d *dose) phrase.Phrase {
 	var nearest *dose
 	for _, other := range l.doses {
 		apart := max(d.At-other.At, other.At-d.At)
-		if other.Given && apart < least && (d.order != nil && other.order == d.order || other.name.resembles(d.name)) {
+		if other.Given && apart < least && (d.order != nil && other.order == d.order || other.name.mayRepeat(d.name)) {
 			nearest, least = other, apart
 		}
 	}

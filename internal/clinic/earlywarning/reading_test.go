@@ -21,6 +21,7 @@ func TestASignIsScoredHoweverItIsWrittenOrFlaggedAsUnread(t *testing.T) {
 		{`{"pulse":{"value":150}}`, "NEWS2 0 medium", "Not understood: pulse"},
 		{`{"spo2":840}`, "NEWS2 0 medium", "outside 30 to 100"},
 		{`{"oxygen":"room air","temp":"37.2 °C","gcs":"15/15","resp":"n/a","pulse":null}`, "", "room air"},
+		{`{"refill":"<2 s","temp":"Not taken"}`, "", "<2"},
 		{`{"pain":"mild"}`, "", "Not understood: pain mild"},
 	} {
 		t.Run(c.body, func(t *testing.T) {

@@ -19,10 +19,13 @@ type Sign struct {
 	// LOINC is the sign's code, and UCUM its unit's. A sign with no unit is itself a score.
 	LOINC, UCUM string
 
-	capped bool     // its scale ends at Most, which is healthy, so a higher number is no reading at all
-	units  []string // what may be written after the number, in small letters
-	zeros  []string // the words that mean 0
+	capped bool               // its scale ends at Most, which is healthy, so a higher number is no reading at all
+	units  []string           // what may be written after the number, in small letters
+	named  map[string]float64 // the readings that are written as no number
 }
+
+// notTaken are the ways to say that nobody tried. "Unrecordable" is not one: that is a finding.
+var notTaken = []string{"not taken", "not done", "not measured"}
 
 var perMinute = []string{"/min", "bpm"}
 
@@ -36,10 +39,13 @@ var Signs = []Sign{
 	{Field: "spo2", Name: phrase.Say("sign.spo2"), Least: 30, Most: 100, Scored: true, LOINC: "2708-6", UCUM: "%", capped: true, units: []string{"%"}},
 	{
 		Field: "oxygen", Name: phrase.Say("sign.oxygen"), Most: 80, Scored: true, LOINC: "3151-8", UCUM: "L/min",
-		units: []string{"l/min", "lpm", "l"}, zeros: []string{"room air", "air", "ra", "none", "no", "false"},
+		units: []string{"l/min", "lpm", "l"}, named: map[string]float64{"room air": 0, "air": 0, "ra": 0, "none": 0, "no": 0, "false": 0},
 	},
 	{Field: "temp", Name: phrase.Say("sign.temp"), Least: 20, Most: 45, Scored: true, LOINC: "8310-5", UCUM: "Cel", units: []string{"°c", "c"}},
-	{Field: "refill", Name: phrase.Say("sign.refill"), Most: 20, Scored: true, LOINC: "44971-0", UCUM: "s", units: []string{"sec", "s"}},
+	{
+		Field: "refill", Name: phrase.Say("sign.refill"), Most: 20, Scored: true, LOINC: "44971-0", UCUM: "s",
+		units: []string{"seconds", "secs", "sec", "s"}, named: map[string]float64{"<2": 2, "< 2": 2, "≤2": 2, "≤ 2": 2},
+	},
 	{Field: "pain", Name: phrase.Say("sign.pain"), Most: 10, LOINC: "72514-3", units: []string{"/10"}},
 	{Field: "weight", Name: phrase.Say("doubt.weight"), Least: 0.3, Most: 400, LOINC: "29463-7", UCUM: "kg", units: []string{"kg"}},
 }
@@ -67,7 +73,7 @@ func (s *Sign) In(r *Record) (float64, Legibility) {
 	}
 	n, ok := NumberOf(v)
 	if !ok {
-		if words.IsUnknown(AsWritten(v)) {
+		if words.IsUnknown(AsWritten(v)) || slices.Contains(notTaken, strings.ToLower(Text(v))) {
 			return 0, Absent
 		}
 		n, ok = s.parse(strings.ToLower(Text(v)))
@@ -80,9 +86,13 @@ func (s *Sign) In(r *Record) (float64, Legibility) {
 
 func (s *Sign) parse(written string) (float64, bool) {
 	for _, unit := range s.units {
-		if n, err := words.ParseNumber(strings.TrimSuffix(written, unit)); err == nil {
+		bare := strings.TrimSpace(strings.TrimSuffix(written, unit))
+		if n, err := words.ParseNumber(bare); err == nil {
+			return n, true
+		}
+		if n, found := s.named[bare]; found {
 			return n, true
 		}
 	}
-	return 0, slices.Contains(s.zeros, written)
+	return 0, false
 }

@@ -1,0 +1,78 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A form is a way in which a drug is made up or given, such as tablets.
+type form struct {
+	words  []string // the first is its name
+	routes []string // those that it can be given by, if that is known
+}
+
+var forms = []form{
+	{spellings("injection inj injectable amp ampoule vial inyectable inyección حقن حقنة"), []string{"IV", "IM", "SC", "IO"}},
+	{spellings("tablets tablet tab tabs comprimé comprimés comprimido comprimidos таблетки أقراص"), []string{"oral", "NG", "SL"}},
+	{spellings("capsules capsule cap caps gélule"), []string{"oral", "NG"}},
+	{spellings("syrup suspension elixir sirop jarabe شراب"), []string{"oral", "NG"}},
+	{spellings("suppository suppositories supp suppositoire supositorio"), []string{"PR"}},
+	{spellings("nebulised nebulized nebuliser nebulizer neb nebs inhaler"), []string{"inhaled"}},
+	{spellings("solution розчин"), nil},
+	{spellings("powder"), nil},
+	{spellings("infusion drip"), nil},
+	{spellings("bolus"), nil},
+	{spellings("pca"), nil},
+}
+
+func formOf(word string) (form, bool) {
+	if i := slices.IndexFunc(forms, func(f form) bool { return slices.Contains(f.words, word) }); i >= 0 {
+		return forms[i], true
+	}
+	return form{}, false
+}
+
+// A manner is what a dose, or the title of a table's row, says of how its drug is given.
+type manner struct {
+	stated []string // the names of its forms, and the code of its route
+	routes []string // those that it allows, or none if it allows any
+}
+
+// mannerOf reads a drug's name and its route, which may be empty.
+func mannerOf(drug, route string) (m manner) {
+	for _, word := range spellings(drug) {
+		if f, found := formOf(word); found {
+			m.stated, m.routes = append(m.stated, f.words[0]), append(m.routes, f.routes...)
+		}
+	}
+	if code, _ := parseRoute(cmp.Or(route, drug)); code != "" {
+		m.stated, m.routes = append(m.stated, code), []string{code}
+	} else if route != "" {
+		m.routes = nil
+	}
+	return m
+}
+
+// An aptness says how well a row describes a dose.
+type aptness int
+
+const (
+	otherManner aptness = iota
+	mayBeItsManner
+	itsManner
+)
+
+// aptnessOf compares a row's manner with a dose's.
+func aptnessOf(row, given manner) aptness {
+	allowed := func(route string) bool { return len(given.routes) == 0 || slices.Contains(given.routes, route) }
+	unstated := func(word string) bool { return !slices.Contains(given.stated, word) }
+	switch {
+	case len(row.routes) > 0 && !slices.ContainsFunc(row.routes, allowed):
+		return otherManner
+	case len(row.stated) > 0 && !slices.ContainsFunc(row.stated, unstated):
+		return itsManner
+	case len(row.stated) > 0 && len(row.routes) == 0:
+		return otherManner
+	}
+	return mayBeItsManner
+}
