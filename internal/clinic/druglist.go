@@ -10,7 +10,7 @@ import (
 // drugList folds the patient's orders, doses and allergies.
 func (p person) drugList() *drugs.List {
 	return drugs.Fold(drugs.Chart{
-		Site: p.site(), History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe,
+		Site: p.site(), History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe, Relatives: p.Relatives(),
 		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled, MayHaveEnded: p.stays.MayHaveEnded(),
 	}, p.family.drugTable)
 }

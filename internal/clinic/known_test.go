@@ -11,20 +11,6 @@ import (
 	"lifeboat/internal/harness/knownbug"
 )
 
-func TestAnOrderThatIsSplitFromItsDoseIsNotPlainlyDue(t *testing.T) {
-	s := clinictest.New()
-	s.Write(1, "Q", "register", `{"name":"Sara","admit":true}`)
-	s.Write(1, "P", "register", `{"name":"Omar","admit":true}`)
-	order := s.Write(1, "P", "drug_order", `{"drug":"gentamicin","dose":"240 mg","shape":"once"}`)
-	s.Write(1, "P", "drug_dose", `{"drug":"gentamicin","dose":"240 mg","order":%q,"due":1}`, order)
-	const split = `{"into":"Q","records":[%q]}`
-	warning := warnings(t, s, "split", split, order)
-	s.Write(1, "P Q", "split", split, order)
-	q := patient(t, s, "Q")
-	knownbug.Expect(t, "X16", q.Orders[0].DueState != drugs.DueYes || warning != "" || len(q.Alerts) > 0,
-		"a one-off order that was given is due again, with no warning or alert")
-}
-
 func TestAnArabicNameIsTheSameJoinedOrApart(t *testing.T) {
 	const apart, joined = "عبد الله حسن", "عبدالله حسن"
 	s := clinictest.New()

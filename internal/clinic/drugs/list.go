@@ -14,6 +14,8 @@ type Chart struct {
 	History   record.History
 	Chains    []event.Entity // the wristbands whose records were read
 	Knowledge record.Knowledge
+	// Relatives has the records of the other patients whom a split or an undone merge ties to this one.
+	Relatives record.History
 	// StayEnd gives the discharge or the death that ended a record's stay, or nil while that stay lasts.
 	StayEnd func(*record.Record) *record.Record
 	// Unfiled reports whether staff have yet to say which stay a record is in.
@@ -52,7 +54,8 @@ type order struct {
 	stop    *record.Record // the earliest that has stopped it, or nil
 	name    *name
 	doses   []*dose
-	unfiled []*dose // those that may be its own
+	unfiled []*dose        // those that may be its own
+	parted  record.History // its record and its latest dose, if that is on another chart
 }
 
 // A dose is a Dose with its record and its order.
@@ -79,10 +82,12 @@ func Fold(c Chart, table *Table) *List {
 	l.replaceVersions()
 	l.endOrders()
 	l.readDoses()
+	l.adoptParted()
 	l.fileDoses()
 	for _, o := range l.orders {
 		l.schedule(o)
 	}
+	l.doubtParted()
 	l.markUnknown()
 	l.markAllergies()
 	return l

@@ -13,6 +13,7 @@ import (
 const (
 	WhyTiming     = "timing"     // the order's timing could not be read
 	WhyUnfiled    = "unfiled"    // the order, or a dose that may be its own, is under To sort
+	WhyParted     = "parted"     // its latest dose is on another patient's chart
 	WhyClock      = "clock"      // a wrong clock dated the order, or a dose that may be its last
 	WhyLost       = "lost"       // a record that is missing may be its dose
 	WhyRebuilding = "rebuilding" // the server is still gathering records

@@ -146,3 +146,23 @@ func (f *Family) WearerOfAll(keys []string) string {
 	}
 	return p.Survivor
 }
+
+// Relatives gives the records of the other patients whom a split or an undone merge ties to this one.
+func (p *Person) Relatives() (records record.History) {
+	if len(p.family.People) == 1 {
+		return nil
+	}
+	met := map[*Person]bool{p: true, nil: true}
+	for _, tie := range p.History {
+		if tie.Kind != record.KindMerge && tie.Kind != record.KindSplit {
+			continue
+		}
+		for _, key := range tie.PatientKeys() {
+			if other := p.family.Wearer(key); !met[other] {
+				met[other] = true
+				records = append(records, record.Tail(other.History, record.Reach(len(p.family.People)))...)
+			}
+		}
+	}
+	return records
+}

@@ -40,6 +40,7 @@ const (
 	AlertLost      = "lost"
 	AlertReferral  = "referral"
 	AlertUnfiled   = "unfiled"
+	AlertParted    = "parted"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

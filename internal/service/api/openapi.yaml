@@ -1506,7 +1506,7 @@ components:
         due_state: { type: string, enum: ["yes", "no", unknown], description: "`yes` means from `due_at` on." }
         due_at: { type: integer, format: int64 }
         doses_unknown: { type: boolean, description: It may have a later dose than the chart shows. }
-        unknown_why: { type: string, enum: [lost, rebuilding, unheard, offline, unfiled, timing, clock] }
+        unknown_why: { type: string, enum: [lost, rebuilding, unheard, offline, unfiled, parted, timing, clock] }
         expected_at: { type: integer, format: int64, description: When it would be due if it has no later dose. }
         not_before: { type: integer, format: int64, description: When an as-needed order next allows a dose. }
         recent_doses: { type: array, items: { $ref: "#/components/schemas/Object" } }
