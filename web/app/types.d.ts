@@ -66,6 +66,7 @@ export interface Alert {
   remedy?: string;
   /** A danger to the patient, which only a decision acknowledges. */
   hazard?: boolean;
+  decision?: { by: string; text: string; time: number };
 }
 
 export type Place = { ward: string; bed?: string };
@@ -123,7 +124,7 @@ export interface Flowsheet {
   vitals: Column[];
   fluids: Balance[];
   labs: Column[];
-  other_results: Line[];
+  other_results: Dated[];
   earlier: number;
 }
 
@@ -236,6 +237,8 @@ export interface Chart extends Page, Summary {
   orders: Order[];
   signs: { name: string; value: string; at: number; unlikely?: boolean }[];
   surgeries: Line[];
+  /** The packs and tourniquets that have been removed in this stay. */
+  taken_out?: Dated[];
   /** Soonest first. */
   tasks: Task[];
   /** The referral that the patient came with, and those of its orders that nobody here has decided about. */

@@ -52,6 +52,16 @@ export function vitalsText({ signs }) {
  */
 export const standingAlerts = (alerts) => alerts.filter((alert) => !alert.acknowledged || alert.remedy);
 
+/**
+ * Each hazard that was decided, with its decision. Deciding does not undo what was given.
+ * @param {Alert[]} alerts
+ * @param {(ms: number) => string} [time] Puts a time in words.
+ */
+export const decidedHazards = (alerts, time = when) =>
+  alerts.flatMap(({ text, decision }) =>
+    decision ? dotted(`${text} ${t("paper.decided", { decision: decision.text })}`, decision.by, time(decision.time)) : [],
+  );
+
 /** @param {Alert} alert */
 export const alertText = ({ text, remedy }) => (remedy ? `${text} ${remedy}` : text);
 

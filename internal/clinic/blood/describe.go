@@ -34,7 +34,13 @@ func describeTransfusion(r *record.Record) phrase.Phrase {
 	units := phrase.Label("blood.unit", phrase.List(phrase.And, r.Units()))
 	given := phrase.Join(" ", verb, units, phrase.Label("blood.into", r.Key(record.PatientType)), phrase.Bracketed(r.Unfinished()))
 	emergency := phrase.When(r.Field("emergency") == "true", phrase.Say("blood.emergency"))
-	return phrase.Join(phrase.Comma, given, phrase.Label("blood.volume", r.Field("volume_ml")), emergency, phrase.Label("blood.reaction", r.Field("reaction")))
+	sentences := []phrase.Phrase{
+		phrase.Join(phrase.Comma, given, phrase.Label("blood.volume", r.Quantity("volume_ml")), emergency, phrase.Label("blood.reaction", r.Field("reaction"))),
+	}
+	for _, hazard := range record.Head(r.Get(record.FieldHazards).Array(), record.LeastReach) {
+		sentences = append(sentences, phrase.Label("blood.hazard", hazard.Get("kind").Str), phrase.Label("record.decided", hazard.Get("decision").Str))
+	}
+	return phrase.List(". ", sentences)
 }
 
 // productInWords names a product, or each that a unit may be.

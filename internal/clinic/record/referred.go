@@ -21,6 +21,7 @@ const (
 	FieldCourse     = "referred_order"    // names the Course that an order, a dose or a stop is part of
 	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
 	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
+	FieldHazards    = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
 	FieldFirst      = "referred_first"    // true on an arrival that was written on an empty chart
 )
 

@@ -109,6 +109,14 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 	return open
 }
 
+// Removals gives the records that say that packs or a tourniquet came off, here or at a site that referred the patient.
+func Removals(records record.History) record.History {
+	return slices.DeleteFunc(records.Of(record.KindTask, record.KindReferred), func(r *record.Record) bool {
+		r = cmp.Or(r.Referred(), r)
+		return r.Kind != record.KindTask || r.Field("done") == "" || KindOf(r) != Packs && KindOf(r) != Tourniquet
+	})
+}
+
 // Observe takes in one more set of vital signs, in any order. Only one with a sign of circulation or breathing counts.
 func (o *Open) Observe(r *record.Record) {
 	if careTime(r) < o.Observed || r.Field("pulse", "systolic", "resp", "spo2") == "" {

@@ -39,6 +39,8 @@ type Chart struct {
 	Page
 	Photos []Photo      `json:"photos"`
 	Tasks  []tasks.Task `json:"tasks"`
+	// TakenOut is the packs and tourniquets that have been removed in this stay. An operation's note still says that it left them in.
+	TakenOut []Dated `json:"taken_out,omitempty"`
 	// Received is the referral that the patient came with.
 	Received *referral.Received `json:"received,omitempty"`
 	// RepeatMin is the interval that was given with the last vital signs, in minutes.
@@ -84,6 +86,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 		page.noteTime(p.Vitals)
 	}
 	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.Every.Minutes()}
+	chart.TakenOut = a.dated(tasks.Removals(p.LastStay.Records)...)
 	if engine := a.host.Status(); !serving(engine) {
 		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard
 	}

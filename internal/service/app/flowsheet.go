@@ -17,7 +17,7 @@ type Flowsheet struct {
 	Vitals       []flowsheet.Column  `json:"vitals"`
 	Fluids       []flowsheet.Balance `json:"fluids"`
 	Labs         []flowsheet.Column  `json:"labs"`
-	OtherResults []*record.Record    `json:"other_results"`
+	OtherResults []Dated             `json:"other_results"`
 	Earlier      int                 `json:"earlier"` // how many sets of vital signs and results are left out
 }
 
@@ -35,7 +35,7 @@ func (a *App) flowsheet(q Query) Flowsheet {
 	slices.SortStableFunc(results, record.ByTime)
 	earlierResults := max(len(results)-most, 0)
 	panels, others := flowsheet.Labs(results[earlierResults:])
-	sheet.Labs, sheet.OtherResults = panels, a.site().Describe(others)
+	sheet.Labs, sheet.OtherResults = panels, a.dated(others...)
 	sheet.Earlier = len(p.VitalsInOrder) - len(sheet.Vitals) + earlierResults
 	return sheet
 }

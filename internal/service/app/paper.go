@@ -47,29 +47,22 @@ type Course struct {
 
 func (a *App) paper(key string) Paper {
 	paper := Paper{Chart: a.chart(Query{Key: key})}
-	patient, site := a.open.patient, a.site()
-	dated := func(records ...*record.Record) []Dated {
-		lines := []Dated{}
-		for _, r := range site.Describe(records) {
-			lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
-		}
-		return lines
-	}
+	patient := a.open.patient
 	paper.Letter = referral.LetterOf(patient)
 	paper.Arrived = patient.LastStay.Arrived
 	if discharge := patient.LastStay.Discharge; discharge != nil {
-		paper.Discharge = &dated(discharge)[0]
+		paper.Discharge = &a.dated(discharge)[0]
 		paper.Orders = append(paper.Orders, a.openAtDischarge(*patient, discharge.ID)...)
 	}
 	referred := map[string][]*record.Record{} // the care at the sites that the patient came from, by kind
 	for _, r := range patient.LastStay.Records.Of(record.KindReferred) {
 		referred[r.Field("kind")] = append(referred[r.Field("kind")], r)
 	}
-	paper.Operations = dated(inOrderOfCare(append(referred[record.KindSurgery], patient.Surgeries...))...)
-	paper.Blood = dated(inOrderOfCare(append(referred[record.KindTransfusion], patient.Transfusions...))...)
+	paper.Operations = a.dated(inOrderOfCare(append(referred[record.KindSurgery], patient.Surgeries...))...)
+	paper.Blood = a.dated(inOrderOfCare(append(referred[record.KindTransfusion], patient.Transfusions...))...)
 	notes := inOrderOfCare(append(referred[record.KindNote], patient.LastStay.Records.Of(record.KindNote)...))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
-	paper.Notes = dated(notes[paper.EarlierNotes:]...)
+	paper.Notes = a.dated(notes[paper.EarlierNotes:]...)
 	paper.Courses = []Course{}
 	inStay := map[*record.Record]bool{}
 	for _, r := range patient.LastStay.Records.Of(record.KindDose) {
@@ -81,7 +74,7 @@ func (a *App) paper(key string) Paper {
 			continue
 		}
 		last := given.Doses[len(given.Doses)-1]
-		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
+		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: a.dated(last)[0]}
 		if drugs.DrugOf(last) == "" && given.Drug != "" {
 			course.Last.Text += " " + phrase.Bracketed(given.Drug)
 		}
@@ -93,6 +86,14 @@ func (a *App) paper(key string) Paper {
 		}
 	}
 	return paper
+}
+
+func (a *App) dated(records ...*record.Record) []Dated {
+	lines := []Dated{}
+	for _, r := range a.site().Describe(records) {
+		lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
+	}
+	return lines
 }
 
 // openAtDischarge gives the orders that ended with a stay, which whoever takes over the patient's care must know of.

@@ -176,6 +176,9 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 		line.Kind, line.Units, line.Body = inner.Kind, inner.Units(), inner.Body
 		line.Ends, line.Course = g.id.abroad(r.Field(record.FieldEnds)), g.id.abroad(r.Field(record.FieldCourse))
 	}
+	if r.Kind == record.KindTransfusion {
+		line.Body = g.withHazards(r)
+	}
 	if order := g.own[r.Ref("stop")]; order != nil && r.Stops() {
 		line.Ends, line.Course = g.id.original(order), g.id.abroad(order.Course())
 	} else if opener := g.own[r.Ref("done")]; opener != nil && r.Kind == record.KindTask {

@@ -76,7 +76,7 @@ function labsGrid({ labs, other_results }) {
   const rows = tests.map((test) => ({ label: term("test", test), cells: panels.map((panel) => panel.get(test)) }));
   return [
     (labs.length > 0 || other_results.length === 0) && grid(times(labs), rows),
-    ...other_results.map(({ text, time }) => h("p", { class: "card" }, text, h("small", {}, when(time)))),
+    ...other_results.map(({ text, at }) => h("p", { class: "card" }, text, h("small", {}, when(at)))),
   ];
 }
 

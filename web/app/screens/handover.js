@@ -6,7 +6,7 @@ import { listStanding } from "../lacks.js";
 import { printAfresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
-import { alertText, dotted, nameOf, standingAlerts, vitalsText, wardName } from "../words.js";
+import { alertText, decidedHazards, dotted, nameOf, standingAlerts, vitalsText, wardName, when } from "../words.js";
 import { orderLines } from "./drugs.js";
 import { flagLine } from "./flag.js";
 import { taskLines } from "./tasks.js";
@@ -40,6 +40,7 @@ function row(chart, ward) {
       flagLine(chart),
       line(chart.complaint),
       surgeries.map((note) => line(note.text)),
+      chart.taken_out?.map(({ text, at }) => line(dotted(text, when(at)))),
       line(vitalsText(chart)),
     ),
     h(
@@ -52,6 +53,7 @@ function row(chart, ward) {
       {},
       chart.tasks.filter((task) => task.record).map((task) => h("p", {}, taskLines(task))),
       alerts.map((alert) => line(alertText(alert))),
+      decidedHazards(chart.alerts).map(line),
       !chart.complete && h("small", { class: "caution" }, chart.lacks),
     ),
   );

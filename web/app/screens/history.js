@@ -60,6 +60,7 @@ function byline({ id, time, author, body }, page) {
  */
 function row(line, page) {
   const state = page.states[line.id];
+  const hazard = page.alerts.find(({ id, hazard }) => hazard && id === line.body?.alert);
   const addendum = line.kind === "surgery" && !line.struck && "orders" in page;
   return h(
     "li",
@@ -68,6 +69,7 @@ function row(line, page) {
       "div",
       {},
       h(line.struck ? "s" : "span", {}, line.text),
+      hazard && h("small", {}, hazard.text),
       h("small", {}, byline(line, page)),
       state && stateTag(state),
     ),

@@ -7,7 +7,7 @@ import { open, printAfresh } from "../navigation.js";
 import { button, section } from "../parts.js";
 import { mayWrite } from "../role.js";
 import { dated, inFull, siteNow } from "../time.js";
-import { alertText, capital, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
+import { alertText, capital, decidedHazards, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
 import { referScreen } from "./refer.js";
 import { taskLines } from "./tasks.js";
@@ -155,13 +155,14 @@ export function paperScreen(key) {
         h("small", {}, t("paper.made", { time: inFull(siteNow()), phone: name })),
         identity(paper),
         standing(paper),
+        section(t("paper.hazards"), decidedHazards(paper.alerts, dated).map((text) => line(text))),
         section(t("referral.heading"), letter(paper)),
         section(
           t("paper.tasks"),
           paper.tasks.map((task) => line(taskLines(task, dated))),
         ),
         section(t("paper.stay"), stay(paper)),
-        section(t("paper.operations"), paper.operations.map(entry)),
+        section(t("paper.operations"), [...paper.operations, ...(paper.taken_out ?? [])].map(entry)),
         section(t("paper.blood"), paper.blood.map(entry)),
         section(
           paper.discharged
