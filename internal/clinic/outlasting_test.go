@@ -77,3 +77,14 @@ func TestAnUnplacedPatientIsInTheWardThatThePhoneThenServed(t *testing.T) {
 	s.Write(1, "P-1", "triage", `{"category":"red","phone_ward":"A"}`)
 	equal(t, "ward", patient(t, s, "P-1").Place.Ward, "A")
 }
+
+func TestATourniquetOnADischargedChartPutsThePatientOnTheBoard(t *testing.T) {
+	for task, back := range map[string]bool{"tourniquet": true, "Packs": true, "theatre": false, "other": false} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"admit":true}`)
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(time.Hour)
+		s.Write(0, "P", "task", `{"task":%q}`, task)
+		equal(t, task, patient(t, s, "P").InCare(), back)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 )
 
 // atTheDoor is how long before an arrival is recorded the new stay's care may have begun.
@@ -165,6 +166,9 @@ func showsPresence(r *record.Record) bool {
 	switch r.Kind {
 	case record.KindMove:
 		return !r.Missing && !isPlan(r)
+	case record.KindTask: // any other may be planned for a patient who has left
+		task := event.PlainName(r.Field("task"))
+		return (task == "tourniquet" || task == "packs") && r.Field("done") == ""
 	case record.KindTriage, record.KindVitals, record.KindOrder, record.KindDose, record.KindTransfusion, record.KindSurgery:
 		return !r.Missing && !r.Stops() && !r.NotDone() && r.Field("given") != "false" && r.Field("addendum_to") == ""
 	}

@@ -31,6 +31,7 @@ import { interpret } from "./interpret.js";
  * @property {string} kind
  * @property {Child[]} fields
  * @property {Node} [heading]
+ * @property {boolean} [closes] It only ends what an earlier record began, and so begins no stay.
  * @property {(body: Body) => Draft | Promise<Draft>} [prepare] Throws if the input is unusable.
  */
 
@@ -137,7 +138,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
 export const patient = (key) => ({ type: "patient", key });
 
 /** The kinds of record that say that the patient is here, unless they are paperwork. */
-const careKinds = ["triage", "vitals", "drug_order", "drug_dose", "transfusion", "surgery", "move", "discharge"];
+const careKinds = ["triage", "vitals", "drug_order", "drug_dose", "transfusion", "surgery", "move", "discharge", "task"];
 
 /**
  * Asks which stay a record of care is in, if the patient has been discharged.
@@ -162,6 +163,6 @@ export function chartForm(chart, form) {
   return formScreen(patient(own ? chart.key : (chart.merged_into ?? chart.key)), {
     heading: patientHeading(chart),
     ...form,
-    fields: [stayQuestion(chart, form.kind), ...form.fields],
+    fields: [!form.closes && stayQuestion(chart, form.kind), ...form.fields],
   });
 }

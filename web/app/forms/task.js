@@ -48,6 +48,7 @@ export const doneForm = (chart, task, title) =>
   chartForm(chart, {
     title: t("engine.task.done", { value: task.kind }),
     kind: "task",
+    closes: true,
     fields: [h("p", { class: "card" }, title), text("note", t("chart.note"))],
     prepare: (body) => ({ body: { ...body, task: task.kind, done: task.record, text: task.text } }),
   });
