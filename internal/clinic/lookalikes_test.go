@@ -4,15 +4,20 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
-func TestAWristbandIsOnePatientsInLatinAndInCyrillic(t *testing.T) {
+func TestWristbandsThatLookTheSameAlertEachOthersCharts(t *testing.T) {
 	const latin, cyrillic = "M-2", "\u041c-2"
 	s := clinictest.New()
 	s.Write(1, latin, "register", `{"name":"Olena","admit":true}`)
 	s.Write(0, cyrillic, "allergy", `{"substance":"penicillin"}`)
 	equal(t, "allergies under the Cyrillic spelling", substances(patient(t, s, cyrillic)), []string{"penicillin"})
-	p := patient(t, s, latin)
-	knownbug.Expect(t, "N600", len(p.Allergies)+len(p.Alerts) > 0, "the Latin spelling has neither the allergy nor an alert")
+	s.Write(1, "M-3", "register", `{"admit":true}`)
+	open := func(key string) int { return len(openKinds(patient(t, s, key).Alerts)) }
+	equal(t, "alerts", []int{open(latin), open("m2"), open(cyrillic), open("M-3")}, []int{1, 1, 1, 0})
+
+	s.Write(1, latin, "acknowledge", `{"alert":%q}`, patient(t, s, latin).Alerts[0].ID)
+	equal(t, "once one is acknowledged", []int{open(latin), open(cyrillic)}, []int{0, 1})
+	s.Write(1, cyrillic+" "+latin, "merge", `{"into":%q}`, latin)
+	equal(t, "once they are merged", len(patient(t, s, cyrillic).Alerts), 0)
 }

@@ -181,6 +181,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	k := p.Knowledge
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
 	detailsInDoubt(in, k, p)
+	p.RaiseTwins(in)
 	restartsInDoubt(in, k, p)
 	p.raiseMisdated(in, sum, list)
 	lateArrivals(in, k, p.History, list)

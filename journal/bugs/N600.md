@@ -1,13 +1,16 @@
-# N600: Cyrillic and Latin spellings of a wristband are two patients
+# N600 (R5). Cyrillic and Latin spellings of a wristband are two patients
 
-Open. A tester (a model) found it.
+**Found by** an independent tester (a model). `М-2` on a Cyrillic keyboard and `M-2` on a Latin one look the same, and were two charts with no alert. An allergy on one was absent from the other.
+It takes an outside system, an imported list, or two phones that are out of touch.
 
-`М-2` on a Cyrillic keyboard and `M-2` on a Latin one look the same, and are two charts with no alert. Find and Register take one for the other if the phone already has that chart.
-So it takes an outside system, an imported list, or two phones that are out of touch. A scanned wristband is always spelt one way.
-
-| Option | Why not yet |
+| Option | Verdict |
 | --- | --- |
-| Read twin letters as one in `record.KeyOf` | It would join stored charts on upgrade. A site may have used Latin `P-1` and Cyrillic `Р-1` for two people. An unknown patient has no name to disagree with, so that could go unmarked. |
-| Raise an alert on both charts | It is probably the right design. But every fold, stored summary and app would have to follow a chart's twins as well as its other spellings. |
+| Read twin letters as one in `record.KeyOf` | No. It would join stored charts on upgrade, and a site may have used Latin `P-1` and Cyrillic `Р-1` for two people. |
+| Read both charts as one family | No. Every list and stored summary relies on a family's being tied by a record on both chains. |
+| Ask only whether the twin has a chart | Taken. It is one more look in the index of spellings, and reads no chain. |
 
-**Test.** `TestAWristbandIsOnePatientsInLatinAndInCyrillic` is expected to fail. Either option would pass it.
+**Fix.** Each chart has a `lookalike` alert, until the two are merged or it is acknowledged. Find shows both, and Merge reaches the twin from either keyboard.
+
+**Tests.** `TestWristbandsThatLookTheSameAlertEachOthersCharts`, and `charts.test.js`.
+
+**Left.** A wristband that mixes the two alphabets has the alert, but its twins do not. A twin whose records were all corrected still draws one.

@@ -339,6 +339,7 @@ export interface Found {
   matches: Match[];
   more: number;
   exact: boolean;
+  twin?: string;
   units: Unit[];
 }
 

@@ -28,14 +28,21 @@ type Family struct {
 	People   []*Person
 	byBand   map[string]*Person // by the band that survives
 	unsorted map[*Person][]doubt
+	twins    []twin
 	cutShort bool // not every doubt was looked for
 }
 
 // Read reads a wristband's chains, and every chain that a merge or a split ties to them, even one that was undone.
 func Read(site record.Site, key string) (*Family, error) {
 	read := record.Chains{}
+	var twins []twin
 	for queue := []string{key}; len(queue) > 0; queue = queue[1:] {
-		added, err := site.ReadKin(read, event.Entity{Type: record.PatientType, Key: queue[0]})
+		entity := event.Entity{Type: record.PatientType, Key: queue[0]}
+		if _, done := read[entity]; done {
+			continue
+		}
+		twins = append(twins, twinsOf(site, entity.Key)...)
+		added, err := site.ReadKin(read, entity)
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +54,7 @@ func Read(site record.Site, key string) (*Family, error) {
 			}
 		}
 	}
-	f := &Family{Chains: read.Entities(), ByChain: read, All: read.Together(), byBand: map[string]*Person{}}
+	f := &Family{Chains: read.Entities(), ByChain: read, All: read.Together(), twins: twins, byBand: map[string]*Person{}}
 	for _, merge := range f.All.Of(record.KindMerge) {
 		f.links.Add(merge)
 	}

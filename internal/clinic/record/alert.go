@@ -41,6 +41,8 @@ const (
 	AlertReferral  = "referral"
 	AlertUnfiled   = "unfiled"
 	AlertParted    = "parted"
+
+	AlertLookalike = "lookalike"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

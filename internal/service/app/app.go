@@ -206,6 +206,7 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 		a.behind.losses.noteEntry(e)
 	}
 	a.others.touch(entity)
+	a.touchLookalikes(entity, e)
 	if a.open.touch(entity, a.unlessOwn(e)) || entity.Type == pictureType {
 		a.version++
 	}

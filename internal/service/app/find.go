@@ -28,6 +28,8 @@ type Found struct {
 	More    int           `json:"more"`  // how many others match
 	Exact   bool          `json:"exact"` // the text is the first match's wristband
 	Units   []Bag         `json:"units"` // if the text is a donation number
+	// Twin is a second wristband that looks the same as the first match's, in another alphabet.
+	Twin string `json:"twin,omitempty"`
 }
 
 // find looks for patients by wristband, name or alias, and for blood by its donation number.
@@ -37,13 +39,18 @@ func (a *App) find(text string) Found {
 	isWristband := func(cards []chartcache.Card, key string) bool {
 		return len(cards) > 0 && record.KeyOf(cards[0].Entity.Key) == record.KeyOf(key)
 	}
-	exact := isWristband(cards, text)
+	exact, twinKey := isWristband(cards, text), ""
 	for _, twin := range words.Lookalikes(text) {
-		if others := a.files().Find(twin); !exact && isWristband(others, twin) {
+		switch others := a.files().Find(twin); {
+		case !isWristband(others, twin):
+		case exact:
+			cards = slices.Insert(cards, 1, others[0])
+			twinKey = others[0].Entity.Key
+		default:
 			cards, exact = others, true
 		}
 	}
-	found := Found{Matches: []Match{}, More: max(len(cards)-most, 0)}
+	found := Found{Matches: []Match{}, Twin: twinKey, More: max(len(cards)-most, 0)}
 	for _, card := range cards[:len(cards)-found.More] {
 		if a.files().HasLeft(card.Entity) {
 			card.Ward = ""

@@ -1,6 +1,11 @@
 package app
 
 import (
+	"slices"
+
+	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -25,4 +30,20 @@ func (c *check) wristband(typed string) (WristbandCheck, error) {
 		result.Doubts = append(result.Doubts, phrase.Label("lacks.wristband", typed))
 	}
 	return result, nil
+}
+
+// touchLookalikes has the charts folded again whose wristbands look like that of one which may be new.
+func (a *App) touchLookalikes(entity event.Entity, e *event.Entry) {
+	mayBeNew := e == nil || e.Position.Seq == 0 || slices.Contains(e.Counts, 1)
+	if !mayBeNew || record.TypeOf(entity) != record.PatientType {
+		return
+	}
+	for _, twin := range identity.Lookalikes(a.chartCache.Kin, entity.Key) {
+		if a.open.touch(twin, nil) {
+			a.version++
+		}
+		if a.board.follows(twin, a.chartCache) {
+			a.board.stale[twin] = true
+		}
+	}
 }

@@ -7,7 +7,6 @@ import { button, patientHeading } from "../parts.js";
 import { dotted, reason } from "../words.js";
 import { read, required, text } from "./fields.js";
 import { formScreen, patient } from "./form.js";
-import { wearer } from "./identity.js";
 import { splitForm } from "./split.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Body, Chart } from "../types.js" */
@@ -100,7 +99,9 @@ export function mergeForm(chart) {
   const problem = h("div", { role: "alert" });
   async function compare() {
     const typed = String(read(form).into);
-    const other = await wearer(typed);
+    const { exact, matches, twin } = await call("find", typed);
+    const [first, second] = exact ? matches : [];
+    const other = twin && first && chart.keys.includes(first.key) ? second : first; // staff may have only one keyboard
     if (!other) throw new Error(t("merge.unknown", { wristband: typed }));
     if (chart.keys.includes(other.key)) throw new Error(t("merge.same", { wristband: other.key }));
     const stays = await fetched(other.key);
