@@ -22,17 +22,6 @@ func TestAnArabicNameIsTheSameJoinedOrApart(t *testing.T) {
 	knownbug.Expect(t, "X24", found && disputes == 0, "found by the other spelling: %v; identity alerts: %d", found, disputes)
 }
 
-func TestARedTagThatIsMergedIntoADischargedChartIsNotDroppedInSilence(t *testing.T) {
-	s := clinictest.New()
-	s.Write(1, "P", "register", `{"name":"Omar","admit":true}`)
-	s.Offline(1)
-	s.Write(2, "T", "triage", `{"category":"red"}`)
-	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
-	s.Write(2, "T P", "merge", `{"into":"P"}`)
-	p := patient(t, s, "P")
-	knownbug.Expect(t, "R37", p.InCare() || len(openKinds(p.Alerts)) > 0, "the patient is off the boards, with no alert")
-}
-
 func TestAnInfusionThatFHIRHaltsDoesNotRun(t *testing.T) {
 	const report = `{"resourceType":"MedicationAdministration","status":%q,` +
 		`"medicationCodeableConcept":{"text":"noradrenaline"},"request":{"reference":"MedicationRequest/%s"}}`

@@ -204,3 +204,18 @@ func TestAMergeSettlesNoDischargeThatCouldEndEitherStay(t *testing.T) {
 	p = patient(t, s, "P")
 	equal(t, "once it is settled", []any{p.InCare(), len(p.Alerts)}, []any{false, 0})
 }
+
+func TestARedTagThatIsMergedIntoADischargedChartIsNotDroppedInSilence(t *testing.T) {
+	for _, caredForSince := range []bool{false, true} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"name":"Omar","admit":true}`)
+		s.Offline(1)
+		s.Write(2, "T", "triage", `{"category":"red"}`)
+		if caredForSince {
+			s.Write(1, "P", "triage", `{"category":"green"}`)
+		}
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		equal(t, "under To sort", len(patient(t, s, "P").ToSort) > 0, !caredForSince)
+	}
+}

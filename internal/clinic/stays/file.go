@@ -120,10 +120,13 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 
 // mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge
 // does not say when that was. It may if it is a move or a triage that was typed afterwards, or is on a wristband that was
-// never registered and that the discharge's author did not know of, after the stay had long been quiet.
+// never registered and that the discharge's author did not know of, after the stay had long been quiet. An urgent
+// triage there may be an arrival, so it is enough that the stay has no later care.
 func (c *Chart) mayBeReturn(r, discharge *record.Record) bool {
 	if len(c.Merges) > 0 && !c.placed[r.Band()] && !c.IsAbout(discharge, r.Band()) {
-		return discharge.Untimed() && r.CareTime() > c.lastCareBefore(discharge)+atTheDoor.Milliseconds()
+		urgent := r.Kind == record.KindTriage && (Category(r) == "red" || Category(r) == "yellow")
+		quiet := r.CareTime() - c.lastCareBefore(discharge)
+		return discharge.Untimed() && (quiet > atTheDoor.Milliseconds() || quiet >= 0 && urgent)
 	}
 	return (r.Kind == record.KindMove || r.Kind == record.KindTriage) && c.mayFollow(r, discharge)
 }

@@ -26,7 +26,7 @@ func TestAMergeTakesNobodyOutOfToSort(t *testing.T) {
 }
 
 func TestAMergeOfTwoDischargedWristbandsBringsNobodyBack(t *testing.T) {
-	for _, story := range []string{"admit tag-admit tag-red tag-home home merge", "admit green tag-admit tag-red home tag-home merge", "admit tag-red home merge"} {
+	for _, story := range []string{"admit tag-admit tag-red tag-home home merge", "admit green tag-admit tag-red home tag-home merge"} {
 		if p := fold(t, tell(story)); p.InCare() {
 			t.Errorf("%q reads %q", story, reading(p))
 		}
