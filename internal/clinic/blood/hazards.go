@@ -20,7 +20,7 @@ func Review(in *record.Inbox, k record.Knowledge, chart record.History, wristban
 	if len(transfusions) == 0 {
 		return nil, nil
 	}
-	v := review{in: in, units: map[string]*Unit{}, own: map[string]bool{}, raised: map[string]bool{}}
+	v := review{in: in, knowledge: k, counted: map[string]*record.Record{}, units: map[string]*Unit{}, own: map[string]bool{}, raised: map[string]bool{}}
 	v.groups = currentGroups(k, Groupings(chart)).Values(writtenGroup) // all of them, since one that is disputed may be the true one
 	for _, key := range wristbands {
 		v.own[record.KeyOf(key)] = true
@@ -48,6 +48,9 @@ type review struct {
 	own    map[string]bool  // the patient's wristbands
 	units  map[string]*Unit // by label, so that each donation is read once
 	raised map[string]bool  // the units that are known to be shared, or not to be
+
+	knowledge record.Knowledge
+	counted   map[string]*record.Record // the last transfusion of each unit whose volume counts
 }
 
 func (v review) unitsOf(transfusion *record.Record) (units []*Unit, _ error) {
@@ -86,6 +89,9 @@ func (v review) transfusion(r *record.Record, units []*Unit) {
 				unchecked = append(unchecked, fault{"unit", phrase.Say("unit.unchecked")})
 			}
 			v.shared(u)
+		}
+		if len(units) == 1 {
+			v.repeated(r, units[0])
 		}
 		v.raise(record.AlertMismatch, unsuited, r)
 		v.raise(record.AlertUnfit, unfit, r)

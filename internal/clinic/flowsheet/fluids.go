@@ -42,10 +42,10 @@ func Fluids(stay record.History, now int64) []Balance {
 	balances := []Balance{}
 	for _, r := range stay {
 		for _, way := range routes {
-			if r.Kind != way.kind || r.Field(way.field) == "" && r.Kind != record.KindTransfusion {
+			if r.Kind != way.kind || r.Restated || r.Field(way.field) == "" && r.Kind != record.KindTransfusion {
 				continue
 			}
-			day := int(min(max(now-r.At(), 0)/(24*time.Hour).Milliseconds(), mostDays))
+			day := int(min(max(now-r.Ended(), 0)/(24*time.Hour).Milliseconds(), mostDays))
 			if day == mostDays {
 				continue
 			}

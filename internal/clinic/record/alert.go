@@ -43,6 +43,7 @@ const (
 	AlertParted    = "parted"
 
 	AlertLookalike = "lookalike"
+	AlertRepeat    = "repeat"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

@@ -77,6 +77,15 @@ func (r *Record) Began() int64 {
 	return r.At()
 }
 
+// Ended is At, but gives an operation's own end or, failing that, its start.
+func (r *Record) Ended() int64 {
+	if r.Kind != KindSurgery {
+		return r.At()
+	}
+	end, _ := r.Moment("end")
+	return min(cmp.Or(end, r.Began()), r.At())
+}
+
 // Written is when the record was written: by its author's clock or, where that was plainly wrong, by the server's.
 func (r *Record) Written() int64 {
 	if r.WrongClock {

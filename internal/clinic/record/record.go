@@ -54,6 +54,7 @@ type Record struct {
 	boot       int            // the BootOrder of one that is not stamped
 	odd        oddFields
 	index      *fieldIndex // while it is read Closely
+	Restated   bool        `json:"-"` // another record gives the volume of the same transfusion
 	Refiled    string      `json:"-"` // the patient that a split gave it to
 	keyed      string      // its band, once worked out
 	tied       [2]string   // the bands of a merge, once worked out

@@ -150,8 +150,7 @@ func newTask(r *record.Record, kind, text string, since int64, dueField string) 
 
 // afterOperation gives what a surgery note leaves to be done. Packs come out at the return to theatre, if that has a time.
 func afterOperation(r *record.Record) (left []Task) {
-	ended, _ := r.Moment("end")
-	since := min(cmp.Or(ended, r.Began()), careTime(r))
+	since := min(r.Ended(), careTime(r))
 	if n, isNumber := r.Number("packs_left"); n > 0 || !isNumber && r.Field("packs_left") != "" {
 		left = append(left, newTask(r, Packs, r.Field("packs_left"), since, "return_at"))
 	}

@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/flowsheet"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func chartAndFluids(t *testing.T, s *clinictest.Story) (*clinic.Patient, []flowsheet.Balance) {
@@ -21,14 +20,29 @@ func chartAndFluids(t *testing.T, s *clinictest.Story) (*clinic.Patient, []flows
 
 func TestABagThatIsRecordedTwiceCountsOnce(t *testing.T) {
 	const bag = "G123498654321-E0336V00"
-	s := clinictest.New()
-	s.Write(1, bag, "blood_receive", `{"group":"O+","product":"red_cells"}`)
-	s.Write(1, "P", "register", `{"admit":true,"blood_group":"O+"}`)
-	s.Offline(2)
-	s.Write(1, "P "+bag, "transfusion", `{"volume_ml":300}`)
-	s.Write(2, "P "+bag, "transfusion", `{"volume_ml":300}`)
-	p, days := chartAndFluids(t, s)
-	knownbug.Expect(t, "X17", days[0].In == 300 || len(p.Alerts) > 0, "a bag of 300 ml counts as %v ml, with no alert", days[0].In)
+	for _, c := range []struct {
+		again   string
+		unaware bool
+		ml      float64
+		alerts  int
+	}{
+		{`{"volume_ml":300}`, true, 300, 1},
+		{`{"volume_ml":120,"reaction":"rigors"}`, false, 120, 0},
+		{`{"reaction":"rigors"}`, false, 300, 0},
+		{`{"volume_ml":50}`, false, 350, 1},
+	} {
+		s := clinictest.New()
+		s.Write(1, bag, "blood_receive", `{"group":"O+","product":"red_cells"}`)
+		s.Write(1, "P", "register", `{"admit":true,"blood_group":"O+"}`)
+		if c.unaware {
+			s.Offline(2)
+		}
+		s.Write(1, "P "+bag, "transfusion", `{"volume_ml":300}`)
+		s.Write(2, "P "+bag, "transfusion", "%s", c.again)
+		if p, days := chartAndFluids(t, s); days[0].In != c.ml || days[0].Unmeasured != 0 || len(p.Alerts) != c.alerts {
+			t.Errorf("%+v gives %+v, with %d alerts", c, days[0], len(p.Alerts))
+		}
+	}
 }
 
 func TestBloodThatIsLostInTheatreCountsOnTheDayOfTheOperation(t *testing.T) {
@@ -38,5 +52,7 @@ func TestBloodThatIsLostInTheatreCountsOnTheDayOfTheOperation(t *testing.T) {
 	s.Now = s.Now.Add(31 * time.Hour)
 	s.Write(1, "P", "surgery", `{"procedure":"laparotomy","start":%d,"end":%d,"blood_loss_ml":1500}`, start, end)
 	_, days := chartAndFluids(t, s)
-	knownbug.Expect(t, "X18", len(days) == 2 && days[0].Out == 0 && days[1].Out == 1500, "the balances, the latest first, are %+v", days)
+	if len(days) != 2 || days[0].Out != 0 || days[1].Out != 1500 {
+		t.Errorf("the balances, the latest first, are %+v", days)
+	}
 }
