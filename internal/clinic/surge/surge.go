@@ -64,7 +64,7 @@ func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
 		if s.Discharged != "" || len(s.Stays) == 0 {
 			continue
 		}
-		if cmp.Or(s.Home, &s.Place).Bed == "" && s.Triage.Category != "black" {
+		if ownBed(s).Bed == "" && s.Triage.Category != "black" {
 			o.Waiting = append(o.Waiting, queued(s, s.Stays[len(s.Stays)-1].Arrived, s.Complaint))
 		}
 		for _, task := range slices.SortedFunc(slices.Values(s.Open.Recorded), tasks.SoonestFirst) {
@@ -85,6 +85,14 @@ func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
 	slices.SortFunc(o.Theatre, nextFirst)
 	o.Categories = categories(o.Waiting)
 	return o
+}
+
+// ownBed is the one that is kept for a patient who is away or, if none is, the one that they are in.
+func ownBed(s *clinic.Summary) stays.Place {
+	if s.Home != nil && (s.Home.Bed != "" || s.Place.Bed == "") {
+		return *s.Home
+	}
+	return s.Place
 }
 
 func queued(s *clinic.Summary, since int64, text string) Queued {
@@ -118,7 +126,7 @@ func freeBeds(patients []*clinic.Summary, wards []Ward) []FreeBeds {
 		if s.Discharged != "" {
 			continue
 		}
-		own := cmp.Or(s.Home, &s.Place)
+		own := ownBed(s)
 		key := BedKey(own.Ward, own.Bed)
 		occupants[key]++
 		inWard[key.Ward]++
