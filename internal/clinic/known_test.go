@@ -52,16 +52,3 @@ func TestAFHIROrderThatIsSentAgainAsStoppedIsNotDue(t *testing.T) {
 		t.Error("it is still due, with no alert")
 	}
 }
-
-func TestAnInfusionsNewRateHasTheTimeOfTheChange(t *testing.T) {
-	s := clinictest.New()
-	s.Write(1, "P", "register", `{"admit":true}`)
-	order := s.Write(1, "P", "drug_order", `{"drug":"insulin","shape":"infusion","rate":"2 units/h"}`)
-	s.Write(1, "P", "drug_dose", `{"order":%q,"rate":"2 units/h"}`, order)
-	s.Now = s.Now.Add(5 * time.Hour)
-	changed := s.Now.UnixMilli()
-	s.Write(1, "P", "drug_dose", `{"order":%q,"rate":"8 units/h"}`, order)
-	o := patient(t, s, "P").Orders[0]
-	equal(t, "the rate", o.RunningRate, "8 units/h")
-	knownbug.Expect(t, "X21", o.RunningSince == changed, "the new rate is shown with a time %d minutes before it was set", (changed-o.RunningSince)/60_000)
-}

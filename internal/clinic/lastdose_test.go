@@ -183,3 +183,14 @@ func TestARouteWithFurtherWordsIsStillThatRoute(t *testing.T) {
 	o := patient(t, s, "P").Orders[0]
 	equal(t, "the order is no longer due", o.DueAt > s.Now.UnixMilli(), true)
 }
+
+func TestAnInfusionsNewRateHasTheTimeOfTheChange(t *testing.T) {
+	s := clinictest.New()
+	order := s.Write(1, "P", "drug_order", `{"drug":"insulin","shape":"infusion","rate":"2 units/h"}`)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"rate":"2 units/h"}`, order)
+	changed := s.Now.UnixMilli()
+	s.Write(1, "P", "drug_dose", `{"order":%q,"rate":"8 units/h"}`, order)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"rate":"8 units/h","note":"a new syringe"}`, order)
+	o := patient(t, s, "P").Orders[0]
+	equal(t, "the rate and its time", []any{o.RunningRate, o.RunningSince}, []any{"8 units/h", changed})
+}

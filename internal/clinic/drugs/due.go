@@ -74,8 +74,8 @@ func (o *order) take(d *dose) {
 	switch {
 	case d.Given:
 		o.ownDose, o.Withheld = d.At, nil
-		if o.Shape == Infusion {
-			o.RunningSince, o.RunningRate = cmp.Or(o.RunningSince, d.At), cmp.Or(d.Rate, o.RunningRate, o.Rate)
+		if rate := cmp.Or(d.Rate, o.RunningRate, o.Rate); o.Shape == Infusion && (o.RunningSince == 0 || rate != o.RunningRate) {
+			o.RunningSince, o.RunningRate = d.At, rate
 		}
 	case !o.Completed:
 		o.Withheld, o.RunningSince, o.RunningRate = &d.Dose, 0, ""

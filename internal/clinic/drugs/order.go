@@ -78,7 +78,7 @@ type Order struct {
 	NotBefore int64 `json:"not_before,omitempty"`
 	// RecentDoses are those of its drug that may still count towards MaxDaily.
 	RecentDoses  []Counted `json:"recent_doses,omitempty"`
-	RunningSince int64     `json:"running_since,omitempty"` // when an infusion was last started; a lapsed one was running as its stay ended
+	RunningSince int64     `json:"running_since,omitempty"` // when an infusion took its present rate; a lapsed one was running as its stay ended
 	RunningRate  string    `json:"running_rate,omitempty"`
 
 	drugKey   string
