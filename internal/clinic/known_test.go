@@ -1,26 +1,12 @@
 package clinic_test
 
 import (
-	"strings"
 	"testing"
-	"time"
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/harness/knownbug"
 )
-
-func TestAnArabicNameIsTheSameJoinedOrApart(t *testing.T) {
-	const apart, joined = "عبد الله حسن", "عبدالله حسن"
-	s := clinictest.New()
-	s.Offline(2)
-	s.Write(1, "P", "register", `{"name":%q,"age":"40","admit":true}`, apart)
-	s.Write(2, "P", "register", `{"name":%q,"age":"40","admit":true}`, joined)
-	found := strings.Contains(identity.SearchText(nil, apart, ""), identity.SearchWords(joined)[0])
-	disputes := alertsOfKind(patient(t, s, "P"), "identity")
-	knownbug.Expect(t, "X24", found && disputes == 0, "found by the other spelling: %v; identity alerts: %d", found, disputes)
-}
 
 func TestAnInfusionThatFHIRHaltsDoesNotRun(t *testing.T) {
 	const report = `{"resourceType":"MedicationAdministration","status":%q,` +

@@ -74,7 +74,7 @@ func (p *Person) arrivesAgain(r *record.Record, rival Rival, discharges record.H
 	})
 }
 
-// sameName allows for another order of the words, and for a name that is only part of the other.
+// sameName allows for another order of the words, for words that may be joined, and for a name that is only part of the other.
 func sameName(a, b string) bool {
 	words := func(name string) []string {
 		return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
@@ -86,7 +86,8 @@ func sameName(a, b string) bool {
 			return !has
 		})
 	}
-	return within(words(a), words(b)) || within(words(b), words(a))
+	either := func(a, b []string) bool { return within(a, b) || within(b, a) }
+	return either(words(a), words(b)) || either(joinParticles(words(a)), joinParticles(words(b)))
 }
 
 // startAlike takes M for male and F for female, and allows for a date of birth that is only a year or a month.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"slices"
 	"strings"
 
 	"lifeboat/internal/clinic/words"
@@ -18,5 +19,30 @@ func SearchText(keys []string, name, alias string) string {
 	for _, key := range keys {
 		text.WriteString(strings.ReplaceAll(searchForm(key), " ", "") + " ")
 	}
-	return text.String() + searchForm(name+" "+alias)
+	names := searchForm(name + " " + alias)
+	if parts := strings.Fields(names); slices.ContainsFunc(parts, isParticle) {
+		names += " " + strings.Join(joinParticles(parts), " ")
+	}
+	return text.String() + names
+}
+
+// These words of a name, as Fold gives them, are written either apart from the next word or the last, or joined to it.
+var (
+	joinNext = []string{"عبد", "ابو", "ال", "abd", "abdul", "abdel", "abu", "abou", "al", "el"}
+	joinLast = []string{"الله", "الدين"}
+)
+
+func isParticle(word string) bool {
+	return slices.Contains(joinNext, word) || slices.Contains(joinLast, word)
+}
+
+// joinParticles gives a name's words as they are when written joined.
+func joinParticles(parts []string) (joined []string) {
+	start := 0
+	for i, part := range parts {
+		if i+1 == len(parts) || !slices.Contains(joinNext, part) && !slices.Contains(joinLast, parts[i+1]) {
+			joined, start = append(joined, strings.Join(parts[start:i+1], "")), i+1
+		}
+	}
+	return joined
 }
