@@ -1,6 +1,7 @@
 package clinic_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,5 +87,18 @@ func TestATourniquetOnADischargedChartPutsThePatientOnTheBoard(t *testing.T) {
 		s.Now = s.Now.Add(time.Hour)
 		s.Write(0, "P", "task", `{"task":%q}`, task)
 		equal(t, task, patient(t, s, "P").InCare(), back)
+	}
+}
+
+func TestTheHazardOfOneLabelOnManyBagsIsShort(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "GWB", "blood_receive", `{"group":"O-"}`)
+	for i := range 200 {
+		s.Write(1, fmt.Sprintf("P-%d GWB", i), "transfusion", `{}`)
+	}
+	alerts := patient(t, s, "P-150").Alerts
+	equal(t, "hazards", openKinds(alerts), []string{"unit"})
+	if size := len(alerts[0].ID) + len(alerts[0].Text); size > 2000 {
+		t.Errorf("each patient's hazard takes %d bytes", size)
 	}
 }

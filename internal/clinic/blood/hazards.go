@@ -125,11 +125,17 @@ func (v review) shared(u *Unit) {
 	}
 	v.raised[u.Key] = true
 	if slices.ContainsFunc(u.Patients, func(key string) bool { return !v.own[record.KeyOf(key)] }) && len(u.Patients) > 1 {
-		v.in.RaiseHazard(record.AlertUnit, sharedHeadline(u.Key), record.History(u.Timeline).Of(record.KindTransfusion), recipient)
+		v.in.RaiseHazard(record.AlertUnit, u.sharedHeadline(), u.firstGiven, recipient)
 	}
 }
 
-func sharedHeadline(key string) phrase.Phrase { return phrase.Label("alert.sharedUnit", key) }
+// mostNamed is how many transfusions the alert of a shared unit names. Each of its patients has that alert.
+const mostNamed = 8
+
+func (u *Unit) sharedHeadline() phrase.Phrase {
+	count := phrase.When(len(u.Patients) > mostNamed, phrase.Say("alert.recipients", "count", len(u.Patients)))
+	return phrase.Join(" ", phrase.Label("alert.sharedUnit", u.Key), phrase.Bracketed(count))
+}
 
 func recipient(transfusion *record.Record) phrase.Phrase {
 	return phrase.Plain(transfusion.Key(record.PatientType))

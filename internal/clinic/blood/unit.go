@@ -50,12 +50,13 @@ type Unit struct {
 	// PatientChains are those that say whether it went to one patient, if it went to several wristbands.
 	PatientChains []event.Entity `json:"-" cbor:"-"`
 
-	bag       *bag
-	groups    []string        // each that its receipts give
-	bands     map[string]bool // of its Patients
-	untimed   bool            // the time of a handover or a return was not understood
-	discarded []fault
-	given     map[event.ID]transfused
+	bag        *bag
+	groups     []string        // each that its receipts give
+	bands      map[string]bool // of its Patients
+	untimed    bool            // the time of a handover or a return was not understood
+	discarded  []fault
+	firstGiven record.History // at most mostNamed of its transfusions
+	given      map[event.ID]transfused
 }
 
 // transfused is what a unit's chart says of one of its transfusions.
@@ -113,6 +114,7 @@ func (b *bag) state() *Unit {
 	b.contents = contentsOf(h)
 	b.contents.fill(u)
 	u.groups = b.contents.groups.Values(groupOf)
+	u.firstGiven = slices.Clone(record.Head(h.Of(record.KindTransfusion), mostNamed))
 	u.given = map[event.ID]transfused{}
 	for _, r := range h {
 		if r.Kind == record.KindTransfusion && r.Struck {
@@ -134,7 +136,7 @@ func (s Site) unit(b *bag) *Unit {
 	onePatient := s.joinRecipients(u)
 	in := record.Site(s).NewInbox(event.Entity{Type: record.UnitType, Key: b.key}, h)
 	if len(u.Patients) > 1 {
-		in.Raise(record.AlertUnit, sharedHeadline(b.key), h.Of(record.KindTransfusion), recipient).Remedy = phrase.Say("remedy.transfusion")
+		in.Raise(record.AlertUnit, u.sharedHeadline(), u.firstGiven, recipient).Remedy = phrase.Say("remedy.transfusion")
 	} else if current := claims(h.Of(record.CustodyKinds...)); current.Differ(func(r *record.Record) string { return whoseBand(r, onePatient) }) {
 		alert := in.Raise(record.AlertHolder, phrase.Label("alert.holder", b.key), current, whose)
 		if !u.InStock() {
@@ -146,7 +148,7 @@ func (s Site) unit(b *bag) *Unit {
 	doubtfulTwins(in, u, b)
 	in.RaiseTooLarge()
 	u.Alerts, _ = in.Worded()
-	u.bag = nil // a list may keep the unit, and must not keep its records
+	u.bag, u.firstGiven = nil, nil // a list may keep the unit, and must not keep its records
 	return u
 }
 
