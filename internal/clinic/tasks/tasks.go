@@ -68,6 +68,9 @@ type Open struct {
 	// Observed is when vital signs were last taken, and Every the interval that was given with them. Either may be zero.
 	Observed int64
 	Every    time.Duration
+	// Checked and CheckEvery are the same for a set with no sign of circulation or breathing, such as a GCS alone.
+	Checked    int64
+	CheckEvery time.Duration
 }
 
 // Fold reads a chart's tasks and operations. Those of an earlier stay count only for what is still in the patient, or
@@ -117,15 +120,26 @@ func Removals(records record.History) record.History {
 	})
 }
 
-// Observe takes in one more set of vital signs, in any order. Only one with a sign of circulation or breathing counts.
+// Observe takes in one more set of vital signs, in any order.
 func (o *Open) Observe(r *record.Record) {
-	if careTime(r) < o.Observed || r.Field("pulse", "systolic", "resp", "spo2") == "" {
-		return
+	switch at := careTime(r); {
+	case at < o.Observed:
+	case r.Field("pulse", "systolic", "resp", "spo2") != "":
+		o.Observed, o.Every = at, repeatIn(r)
+		if o.Checked <= at {
+			o.Checked, o.CheckEvery = 0, 0
+		}
+	case at > o.Observed && at >= o.Checked && r.Field("gcs", "temp", "pain", "refill", "oxygen", "diastolic") != "":
+		o.Checked, o.CheckEvery = at, repeatIn(r)
 	}
-	o.Observed, o.Every = careTime(r), 0
+}
+
+// repeatIn is the interval that was given with a set of vital signs, or zero.
+func repeatIn(r *record.Record) time.Duration {
 	if minutes, given := r.Number("repeat_min"); given && minutes >= 1 && minutes <= 7*24*60 {
-		o.Every = time.Duration(minutes) * time.Minute
+		return time.Duration(minutes) * time.Minute
 	}
+	return 0
 }
 
 // careTime is when a record's timer starts. A fast clock must not put off what is due.
@@ -163,14 +177,18 @@ func afterOperation(r *record.Record) (left []Task) {
 // NextObservations gives the next set of vital signs, for a patient in care. There is none for the triage category of
 // the dead, unless somebody has asked for one.
 func (o Open) NextObservations(category string, flag *earlywarning.Score, arrived int64) []Task {
-	if category == "black" && o.Every == 0 {
+	if category == "black" && o.Every+o.CheckEvery == 0 {
 		return nil
 	}
 	every := cmp.Or(o.Every, observeEvery[category], observeOthersEvery)
 	if flag != nil {
 		every = min(every, observeFlaggedEvery[flag.Level])
 	}
-	return []Task{{Kind: Observations, Due: cmp.Or(o.Observed, arrived) + every.Milliseconds(), Since: o.Observed, ByDefault: every != o.Every}}
+	next := Task{Kind: Observations, Due: cmp.Or(o.Observed, arrived) + every.Milliseconds(), Since: o.Observed, ByDefault: every != o.Every}
+	if asked := o.Checked + o.CheckEvery.Milliseconds(); o.CheckEvery != 0 && asked < next.Due { // it never puts off a pulse
+		next = Task{Kind: Observations, Due: asked, Since: o.Checked}
+	}
+	return []Task{next}
 }
 
 // Doses gives the next dose of each order.

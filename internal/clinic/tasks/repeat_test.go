@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestAComaScoreAloneIsRepeatedWhenAsked(t *testing.T) {
@@ -18,5 +17,7 @@ func TestAComaScoreAloneIsRepeatedWhenAsked(t *testing.T) {
 		t.Fatal(err)
 	}
 	wait := time.UnixMilli(sum.Tasks()[0].Due).Sub(taken)
-	knownbug.Expect(t, "N705", wait == 15*time.Minute, "the next signs are due in %v, and not in 15 minutes", wait)
+	if wait != 15*time.Minute {
+		t.Errorf("the next signs are due in %v, and not in 15 minutes", wait)
+	}
 }
