@@ -20,10 +20,13 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 	draft.Zone = a.zone()
 	key := draft.Key(record.PatientType)
 	answer := draft.Field("stay")
+	saysNew := answer == stays.New && draft.Kind != record.KindRegister
+	if key == "" || !draft.Movable() || answer != "" && !saysNew {
+		return nil, nil
+	}
+	who, _ := a.site().Find(key) // reading the chart cache cannot fail
 	switch {
-	case key == "" || !draft.Movable():
 	case answer == "":
-		who, _ := a.site().Find(key) // reading the chart cache cannot fail
 		id, sure := stayFor(who, draft)
 		arrives := draft.Kind == record.KindRegister && draft.Admits() && (!sure || id == who.Stay)
 		if arrives && !a.datedBeforeADischarge(key, draft) {
@@ -31,7 +34,9 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 		} else if sure && !arrives {
 			w.Body = withField(w.Body, "stay", id.String())
 		}
-	case answer == stays.New && draft.Kind != record.KindRegister:
+	case who.Discharged == "" && len(who.Stays) > 1: // a colleague has recorded that arrival since the form was opened
+		w.Body = withField(w.Body, "stay", who.Stay.String())
+	default:
 		if err := w.Check(); err != nil {
 			return nil, err
 		}
