@@ -318,3 +318,21 @@ func TestAFileFromBeforeACorrectionDoesNotUndoIt(t *testing.T) {
 	r.c.admit(mailed)
 	r.c.expect("alerts", r.c.alerts("P"), "[referral]")
 }
+
+func TestAReferralTellsOfWrongBlood(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "GWB-1", "blood_receive", `{"group":"AB+","product":"red_cells"}`)
+	r.write(r.a, "P", "register", `{"blood_group":"O-"}`)
+	r.write(r.a, "P GWB-1", "transfusion", `{"volume_ml":300}`)
+	for _, alert := range r.a.chart("P").Alerts {
+		r.write(r.a, "P", "acknowledge", `{"alert":%q,"by":"Amina","decision":"watch the urine"}`, alert.ID)
+	}
+	r.send(r.a, "P", r.b)
+	var read []string
+	for _, line := range r.b.chart("P").Timeline {
+		read = append(read, english.Of(clinic.Describe(line)))
+	}
+	if text := strings.Join(read, "\n"); !strings.Contains(text, "may not have suited") || !strings.Contains(text, "watch the urine") {
+		t.Errorf("the receiver reads:\n%s", text)
+	}
+}
