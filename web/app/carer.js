@@ -4,7 +4,7 @@ import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { uncovered } from "./cover.js";
 import { call } from "./engine.js";
-import { showDialog } from "./parts.js";
+import { closeRestricted, showDialog } from "./parts.js";
 import { hasCarers, mayRead } from "./role.js";
 import { change, settings } from "./settings.js";
 import { signIn } from "./sign-in.js";
@@ -24,7 +24,10 @@ fill(carerButton, settings().carer);
  */
 export function showCarer({ user, has_carers }) {
   const text = user.name && has_carers && !user.signed_in ? dotted(user.name, t("roles.no_pin")) : user.name;
-  if (carerButton.dataset.text !== text) fill(carerButton, (carerButton.dataset.text = text));
+  if (carerButton.dataset.text !== text) {
+    fill(carerButton, (carerButton.dataset.text = text));
+    closeRestricted();
+  }
   carerButton.hidden = !mayRead();
 }
 

@@ -2,7 +2,7 @@
 import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { carerButton } from "./carer.js";
-import { button, part } from "./parts.js";
+import { button, closeRestricted, part } from "./parts.js";
 import { mayWrite } from "./role.js";
 import { reason } from "./words.js";
 /** @import { Child } from "../common/dom.js" */
@@ -111,6 +111,7 @@ async function content(screen) {
 async function show() {
   const screen = current();
   if (!screen) return;
+  closeRestricted();
   part("screen").ariaBusy = "true"; // the last screen stays on show until this one is ready
   const drawn = await content(screen);
   if (screen !== current()) return;

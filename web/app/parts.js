@@ -29,6 +29,11 @@ export function showDialog(dialog) {
   return new Promise((closed) => dialog.addEventListener("close", () => closed(dialog.remove())));
 }
 
+/** Closes any open restricted note. One is shown only to whoever opened it, and only over its own chart. */
+export function closeRestricted() {
+  for (const dialog of document.querySelectorAll("dialog")) if (dialog.matches(".restricted")) dialog.close();
+}
+
 /** @param {string} text */
 export const empty = (text) => h("p", { class: "empty" }, text);
 

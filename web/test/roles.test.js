@@ -133,6 +133,45 @@ test("with no server, carers sign in and open a restricted note, and the next se
   await first.button(/Amal Haddad.*no PIN/).waitFor();
 });
 
+test("a restricted note keeps a typed reader, stays off paper, and closes on Back or its reader's removal", async (t) => {
+  const { site, first } = await ward(t);
+  const pin = /\d{6}/.exec(site.run("carers", "add", "Amal Haddad"))?.[0] ?? "";
+  site.run("carers", "add", "Bea Okoro");
+  await eventually(async () => assert.equal((await call(first, "carers")).length, 2));
+  await first.page.reload();
+  await first.press("Use my own PIN");
+  await signIn(first, "Amal Haddad", pin);
+  await first.openChart("P-1");
+  /** @param {ReturnType<typeof first.page.locator>} text */
+  async function staysOffPaper(text) {
+    await text.waitFor();
+    await first.page.emulateMedia({ media: "print" });
+    assert.ok(!(await text.isVisible()));
+    await first.page.emulateMedia({ media: null });
+  }
+
+  await first.press("Restricted note");
+  await first.fill({ Note: secret, "Find a carer": "bea" });
+  await staysOffPaper(first.page.getByLabel("Note", { exact: true }));
+  await first.press("Record");
+  await first.sees("is not a whole name");
+  await first.fill({ "Find a carer": "bea okoro" });
+  await first.press("Record");
+  await first.sees(/Restricted note.*Bea Okoro/);
+
+  const opened = first.page.locator("dialog").getByText(secret);
+  await first.press("Open");
+  await staysOffPaper(opened);
+  await first.page.goBack();
+  await opened.waitFor({ state: "detached" });
+
+  await first.openChart("P-1");
+  await first.press("Open");
+  await opened.waitFor();
+  site.run("carers", "remove", "Amal Haddad");
+  await opened.waitFor({ state: "detached" });
+});
+
 test("a reader cannot write, a holder is shown nothing even by a hub, and either can become a carer's again", async (t) => {
   const { site, first, second, operator } = await ward(t);
   operator.on("dialog", (dialog) => dialog.accept());

@@ -15,7 +15,7 @@ func (p *Phone) OpenNote(now clock.Now, e *event.Event, reason string) ([]byte, 
 		return nil, err
 	}
 	action, detail := access.OpenedNote, e.ID.String()
-	if user := p.User(); !user.SignedIn || !note.Names(user.Name) {
+	if user := p.User(); !user.SignedIn || !note.Means(user.Name, p.roster.Namesakes()) {
 		if err := restricted.CheckReason(reason); err != nil {
 			return nil, err
 		}

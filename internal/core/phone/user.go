@@ -69,7 +69,7 @@ func (p *Phone) asAuthored(w event.Write) (event.Write, error) {
 	if err != nil || !restricted.Is(w.Kind) {
 		return w, err
 	}
-	return restricted.Encrypt(w, p.roster.NoteKeys(), p.outbox.next.String())
+	return restricted.Encrypt(w, p.roster.NoteKeys(), p.roster.Namesakes(), p.outbox.next.String())
 }
 
 // withCarer names the carer who is signed in as the giver of the care, or as its recorder if the body names another giver.

@@ -30,20 +30,22 @@ func (s *Server) recordNoteKey(key roster.NoteKey) error {
 	return s.record(roster.Change{NoteKeys: []roster.NoteKey{key}})
 }
 
-// encryptNote encrypts an outside write with the site's newest key. If the history already has that write under an earlier
-// key, it uses that one, so that a write which is sent again after a change of kit is still one event.
+// encryptNote encrypts an outside write as the roster now stands. If the history already has that write from an earlier
+// roster, it uses that one, so that a write which is sent again after a change of kit or of carers is still one event.
 func (s *Server) encryptNote(idempotencyKey string, w event.Write) (event.Write, error) {
-	keys := s.roster.NoteKeys()
+	keys, namesakes := s.roster.NoteKeys(), restricted.Named(w.Body, s.roster.Namesakes())
 	for i := range keys {
 		if keys[i].Salt != nil {
 			continue
 		}
-		earlier, err := restricted.Encrypt(w, keys[i:i+1], idempotencyKey)
-		if err == nil && s.ledger.Stamps(sequencer.KeyedEvent(idempotencyKey, earlier).ID) != nil {
-			return earlier, nil
+		for known := range len(namesakes) + 1 {
+			earlier, err := restricted.Encrypt(w, keys[i:i+1], namesakes[:known], idempotencyKey)
+			if err == nil && s.ledger.Stamps(sequencer.KeyedEvent(idempotencyKey, earlier).ID) != nil {
+				return earlier, nil
+			}
 		}
 	}
-	return restricted.Encrypt(w, keys, idempotencyKey)
+	return restricted.Encrypt(w, keys, namesakes, idempotencyKey)
 }
 
 // ImportNoteKey lets this site open a restricted note of another's. It must come before the note is stamped, so that

@@ -14,5 +14,6 @@
 //
 // The stored member `encrypted` is the base 64 of a 16-byte salt and the body in a box, as package run defines that. The
 // note's key is HMAC(the site's key for notes, `E` ‖ salt). The site's key for notes is HMAC(holder key, `R`). It goes on the
-// roster with the first carer, and again after a change of kit.
+// roster with the first carer, and again after a change of kit. In the box, the body is followed by a line for each
+// [roster.Namesake] whom it names, with their tag in hex.
 package restricted

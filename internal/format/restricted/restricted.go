@@ -47,7 +47,7 @@ func Is(kind string) bool {
 
 // Encrypt replaces the body of a restricted note. The same note and context always give the same bytes. Different contexts
 // keep equal notes from looking alike.
-func Encrypt(w event.Write, keys []roster.NoteKey, context string) (event.Write, error) {
+func Encrypt(w event.Write, keys []roster.NoteKey, namesakes []roster.Namesake, context string) (event.Write, error) {
 	if len(w.Body) > longestBody {
 		return w, fmt.Errorf("%w: it may have at most %d KiB", ErrRefused, longestBody>>10)
 	}
@@ -55,13 +55,17 @@ func Encrypt(w event.Write, keys []roster.NoteKey, context string) (event.Write,
 	if json.Unmarshal(w.Body, &names) != nil {
 		return w, fmt.Errorf(`%w: "for" must be a list of carers' names`, ErrRefused)
 	}
+	plain := slices.Clone(w.Body)
+	for _, namesake := range Named(w.Body, namesakes) {
+		plain = fmt.Appendf(plain, "\n%x", namesake.Tag)
+	}
 	for _, site := range slices.Backward(keys) {
 		if site.Salt != nil {
 			continue
 		}
-		sum := site.Key.Derive('S', slices.Concat([]byte(context), w.Body))
+		sum := site.Key.Derive('S', slices.Concat([]byte(context), plain))
 		salt := sum[:saltBytes]
-		body := map[string]any{"encrypted": site.Key.Derive('E', salt).Encrypt(slices.Clone(salt), w.Body)}
+		body := map[string]any{"encrypted": site.Key.Derive('E', salt).Encrypt(slices.Clone(salt), plain)}
 		for _, field := range shown {
 			if value := event.BodyField(w.Body, field); value.Exists() {
 				body[field] = json.RawMessage(value.Raw)
@@ -78,6 +82,9 @@ func Encrypt(w event.Write, keys []roster.NoteKey, context string) (event.Write,
 type Note struct {
 	Body json.RawMessage // as it was written
 	Key  roster.NoteKey  // which opens this note alone
+
+	namesakes []string // the tags, in hex, of those of its names that its writer knew of
+	imported  bool     // it was written at another site
 }
 
 func split(e *event.Event) (salt, box []byte, err error) {
@@ -104,8 +111,12 @@ func Open(e *event.Event, keys []roster.NoteKey) (Note, error) {
 		} else if !bytes.Equal(candidate.Salt, salt) {
 			continue
 		}
-		if body, ok := key.Decrypt(box); ok && isOneLineObject(body) {
-			return Note{Body: body, Key: roster.NoteKey{Salt: slices.Clone(salt), Key: key}}, nil
+		plain, ok := key.Decrypt(box)
+		if body, tags, _ := bytes.Cut(plain, []byte("\n")); ok && isOneLineObject(body) {
+			return Note{
+				Body: body, Key: roster.NoteKey{Salt: slices.Clone(salt), Key: key},
+				namesakes: strings.Fields(string(tags)), imported: candidate.Salt != nil,
+			}, nil
 		}
 	}
 	return Note{}, ErrNoKey
@@ -131,6 +142,20 @@ func (n Note) Names(carer string) bool {
 	return slices.ContainsFunc(named, func(name gjson.Result) bool {
 		return name.Str != "" && roster.CarerKey(name.Str) == roster.CarerKey(carer)
 	})
+}
+
+// Named is those of a roster's namesakes whose names are in a note's body.
+func Named(body []byte, namesakes []roster.Namesake) []roster.Namesake {
+	return slices.DeleteFunc(slices.Clone(namesakes), func(n roster.Namesake) bool { return !Note{Body: body}.Names(n.Key) })
+}
+
+// Means reports whether the note names the very person who is now listed under a name. It does not mean one who took the
+// name over after it was written, nor anybody at another site than its own.
+func (n Note) Means(carer string, namesakes []roster.Namesake) bool {
+	cameLater := func(namesake roster.Namesake) bool {
+		return namesake.Key == roster.CarerKey(carer) && !slices.Contains(n.namesakes, fmt.Sprintf("%x", namesake.Tag))
+	}
+	return n.Names(carer) && !n.imported && !slices.ContainsFunc(namesakes, cameLater)
 }
 
 // CheckReason refuses a reason that has no word in it, or is too long for the log.

@@ -15,7 +15,7 @@ var siteKeys = []roster.NoteKey{{Key: trust.SharedKey{1}}, {Key: trust.SharedKey
 const written = `{"text": "assaulted", "note":"at the checkpoint", "for":["Amal"], "by":"Bea"}`
 
 func encrypted(t *testing.T, keys []roster.NoteKey, context string) *event.Event {
-	w, err := Encrypt(event.Write{Entities: []event.Entity{{Type: "patient", Key: "P"}}, Kind: "Restricted Note", Body: []byte(written)}, keys, context)
+	w, err := Encrypt(event.Write{Entities: []event.Entity{{Type: "patient", Key: "P"}}, Kind: "Restricted Note", Body: []byte(written)}, keys, nil, context)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,8 +55,17 @@ func TestANotesOwnKeyOpensNoOther(t *testing.T) {
 
 func TestANoteThatCannotBeEncryptedIsRefused(t *testing.T) {
 	for body, keys := range map[string][]roster.NoteKey{written: nil, `{"for":"Amal"}`: siteKeys} {
-		if _, err := Encrypt(event.Write{Body: []byte(body)}, keys, ""); !errors.Is(err, ErrRefused) {
+		if _, err := Encrypt(event.Write{Body: []byte(body)}, keys, nil, ""); !errors.Is(err, ErrRefused) {
 			t.Errorf("%s with %d keys: %v", body, len(keys), err)
 		}
+	}
+}
+
+func TestAnotherSitesNoteMeansNobodyHere(t *testing.T) {
+	e := encrypted(t, siteKeys, "first")
+	atHome, _ := Open(e, siteKeys)
+	imported, err := Open(e, []roster.NoteKey{{Key: trust.SharedKey{3}}, atHome.Key})
+	if err != nil || imported.Means("Amal", nil) || !atHome.Means("Amal", nil) {
+		t.Errorf("it should mean only its own site's Amal: %v", err)
 	}
 }

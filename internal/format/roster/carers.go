@@ -46,17 +46,30 @@ func (c Carer) HasPIN(pin string) bool {
 // CarerKey is the same for names that differ only in capitals and spacing. Those are one carer.
 func CarerKey(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }
 
+// A Namesake is a carer who was added under the name of one who had been removed. Nothing says that they are the same person.
+type Namesake struct {
+	Key string  // the name's CarerKey
+	Tag [8]byte // tells them from others of that name; it is the salt of their first PIN
+}
+
+// Namesakes lists them all, in the order that they were added. It is the roster's own list, to be read and not kept.
+func (r *Roster) Namesakes() []Namesake { return slices.Clip(r.namesakes) }
+
 // changeCarers adds carers, gives them new PINs, or removes them.
 func (r *Roster) changeCarers(changed []Carer) {
 	if r.carers == nil {
-		r.carers = map[string]Carer{}
+		r.carers, r.everCarers = map[string]Carer{}, map[string]bool{}
 	}
 	for _, c := range changed {
+		key := CarerKey(c.Name)
 		if c.Removed {
-			delete(r.carers, CarerKey(c.Name))
-		} else {
-			r.carers[CarerKey(c.Name)] = c
+			delete(r.carers, key)
+			continue
 		}
+		if _, listed := r.carers[key]; !listed && r.everCarers[key] {
+			r.namesakes = append(r.namesakes, Namesake{Key: key, Tag: c.Salt})
+		}
+		r.carers[key], r.everCarers[key] = c, true
 	}
 }
 

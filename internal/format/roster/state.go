@@ -27,6 +27,8 @@ type state struct {
 	dealing      Dealing
 	settings     map[string]string
 	carers       map[string]Carer // by CarerKey
+	everCarers   map[string]bool  // those, and the removed
+	namesakes    []Namesake
 	noteKeys     []NoteKey
 	writtenOff   event.Spans
 	givenUp      event.Spans

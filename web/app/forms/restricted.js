@@ -14,15 +14,18 @@ const offered = 8;
 
 /**
  * Lets the author pick carers by name.
- * @param {Set<string>} chosen
+ * @returns {{ element: Element, readers: () => Promise<string[]> }}
  */
-function carerPicker(chosen) {
+function carerPicker() {
+  /** @type {Set<string>} */
+  const chosen = new Set();
   const list = h("div", { class: "grid" });
   const search = h("input", { name: "search", dir: "auto", oninput: draw });
   const everyone = call("carers");
   /** @param {string} name */
   function toggle(name) {
     if (!chosen.delete(name)) chosen.add(name);
+    search.value = "";
     return draw();
   }
   /** @param {string} name */
@@ -38,13 +41,22 @@ function carerPicker(chosen) {
     const matches = (await everyone).filter((name) => name.toLowerCase().includes(search.value.trim().toLowerCase()));
     fill(list, [...new Set([...matches.slice(0, offered), ...chosen])].map(option));
   }
+  /** A name that is typed in full counts as pressed. Part of one might be the wrong person's. */
+  async function readers() {
+    if (search.value.trim() === "") return [...chosen];
+    const name = await call("findCarer", search.value);
+    if (!(await everyone).includes(name)) throw new Error(t("roles.press_carer", { name }));
+    return [...new Set([...chosen, name])];
+  }
   void draw();
-  return h("section", {}, h("h2", {}, t("roles.who_may_open")), h("label", {}, t("roles.find_carer"), search), list);
+  const label = h("label", {}, t("roles.find_carer"), search);
+  return { element: h("section", {}, h("h2", {}, t("roles.who_may_open")), label, list), readers };
 }
 
 /** The note's field. A lock or a change of carer takes its text off the screen, until whoever typed it is back. */
 function privateText() {
   const label = prose("text", t("chart.note"), { required: true, rows: 6 });
+  label.classList.add("restricted");
   /** @type {Map<string, Element>} */
   const fields = new Map();
   const blank = /** @type {Element} */ (label.lastElementChild).cloneNode();
@@ -58,18 +70,17 @@ function privateText() {
 
 /** @param {Chart} chart */
 export function restrictedNoteForm(chart) {
-  /** @type {Set<string>} */
-  const chosen = new Set();
+  const picker = carerPicker();
   return chartForm(chart, {
     title: t("roles.restricted_note"),
     kind: "restricted_note",
-    fields: [h("p", {}, t("roles.restricted_why")), privateText(), carerPicker(chosen)],
-    prepare: (body) => ({ body: { ...body, search: undefined, for: [...chosen] } }),
+    fields: [h("p", {}, t("roles.restricted_why")), privateText(), picker.element],
+    prepare: async (body) => ({ body: { ...body, search: undefined, for: await picker.readers() } }),
   });
 }
 
 /**
- * Shows a restricted note in a dialog, which the lock closes. Its text is kept nowhere else.
+ * Shows a restricted note in a dialog, which closes when its reader is no longer signed in. Its text is kept nowhere else.
  * @param {Line} line
  */
 export async function openRestrictedNote({ id }) {
@@ -98,7 +109,7 @@ export async function openRestrictedNote({ id }) {
       fill(content, h("p", { class: "problem" }, reason(error)));
     }
   }
-  const dialog = h("dialog", {}, h("h2", {}, t("roles.restricted_note")), content);
+  const dialog = h("dialog", { class: "restricted" }, h("h2", {}, t("roles.restricted_note")), content);
   dialog.append(button(t("roles.close"), () => dialog.close(), "wide"));
   await Promise.all([showDialog(dialog), attempt()]);
 }
