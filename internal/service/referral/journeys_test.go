@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
