@@ -7,6 +7,7 @@
 **Fix.** A red or yellow triage there goes under To sort, unless the stay has later care of its own, or the discharge gives a time.
 
 **What failed.** Doing so for any triage. A black one on a mistyped tag then brought a patient back, which `TestMergingAMistypedWristbandReadmitsNobody` forbids.
+`TestOneFilingSettlesWhatIsToSort` then showed an older fault: a return that was filed between two discharges took in paperwork from before the first. `periodByTime` no longer does that.
 
 **Tests.** `TestARedTagThatIsMergedIntoADischargedChartIsNotDroppedInSilence`. `TestAMergeOfTwoDischargedWristbandsBringsNobodyBack` lost the one story that demanded this fault.
 

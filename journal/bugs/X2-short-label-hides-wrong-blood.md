@@ -8,7 +8,9 @@
 
 **Test.** `TestBloodWithNoReceiptIsAHazardUntilItIsChecked`.
 
-**Cost.** A site that records no receipts has a hazard for each transfusion. The real bag stays in stock until the transfusion is corrected.
+**Cost.** A site that records no receipts has a hazard for each transfusion.
+
+**The real bag** at first stayed in stock. The app's form now looks for the number among the units in stock, takes the one bag that fits, warns, and checks that bag (`charts.test.js`). An outside system's short label still leaves the bag in stock, beside the hazard, until it is corrected.
 
 **What failed.** At first a phone that had been closed raised the hazard for a unit whose receipt it merely lacked. It now does so only if it has the whole unit, or the server lists it.
 

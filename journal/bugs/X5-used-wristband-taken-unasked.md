@@ -6,6 +6,6 @@
 
 **Fix.** Both call `checkWristband`, which asks the server if the phone may have missed a patient, and says so if it could not check.
 
-**Test.** The tester's script. The project has none yet.
+**Test.** `TestAWristbandThatThePhoneNeverMetIsNotTakenForFree`.
 
 **Cost.** Such a phone waits for the server, for up to 3 s. At Mass casualty a failed check is said after the record, so that it adds no press.

@@ -6,6 +6,6 @@
 
 **Fix.** For a patient in care, details name no ward. They are an arrival only if they contradict the chart, so that they are compared.
 
-**Test.** The tester's script. The project has none yet.
+**Test.** `charts.test.js`.
 
 **Cost.** None known.

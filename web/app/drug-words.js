@@ -26,8 +26,11 @@ function lastGiven({ shape, running_since, running_rate, last_dose, doses_unknow
     return t(lapsed ? "order.was_running" : "order.running", values);
   }
   if (shape === "infusion") return doses_unknown ? t("order.not_running_here") : t("order.not_running");
-  if (last_dose) return t("order.last_given", { time: time(last_dose) });
-  return doses_unknown ? t("order.no_dose_here") : t("order.not_given");
+  const none = doses_unknown ? t("order.no_dose_here") : t("order.not_given");
+  if (!last_dose) return none;
+  const values = { time: time(last_dose) };
+  // A one-off order is listed only until it is given, so that dose was not its own.
+  return shape === "once" ? dotted(none, t("order.drug_last_given", values)) : t("order.last_given", values);
 }
 
 /**

@@ -66,6 +66,8 @@ export interface Alert {
   remedy?: string;
   /** A danger to the patient, which only a decision acknowledges. */
   hazard?: boolean;
+  /** The blood unit whose chart has the same alert. */
+  unit?: string;
   decision?: { by: string; text: string; time: number };
 }
 
@@ -99,7 +101,7 @@ export interface Score {
 }
 
 /** A patient who is waiting for a bed, or for theatre. */
-export type Queued = DueRow["patient"] & { flag?: Score; since: number; text?: string };
+export type Queued = DueRow["patient"] & { since: number; text?: string };
 
 /** The whole site's queues and free beds. */
 export interface Overview {
@@ -221,8 +223,8 @@ export interface Drawing {
 
 export interface Page {
   drawing: Drawing;
-  /** The records whose writer gave no PIN, at a site that lists its carers. */
-  without_pin?: string[];
+  /** Who gave and typed each record. */
+  signed: Record<string, string>;
   lacks: string;
   complete: boolean;
   earlier: number;
@@ -266,7 +268,7 @@ export interface Task {
 }
 
 export type DueRow = Task & {
-  patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "place" | "home" | "claimed" | "claimed_beds">;
+  patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "flag" | "place" | "home" | "claimed" | "claimed_beds">;
 };
 
 export type Offer = { origin: string; text: string; body: Body };
@@ -329,6 +331,8 @@ export interface Label {
 }
 
 export interface Match {
+  left?: boolean;
+  discharged?: string;
   key: string;
   name: string;
   ward: string;

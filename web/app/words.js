@@ -59,7 +59,9 @@ export const standingAlerts = (alerts) => alerts.filter((alert) => !alert.acknow
  */
 export const decidedHazards = (alerts, time = when) =>
   alerts.flatMap(({ text, decision }) =>
-    decision ? dotted(`${text} ${t("paper.decided", { decision: decision.text })}`, decision.by, time(decision.time)) : [],
+    decision
+      ? dotted(`${text} ${t("paper.decided", { decision: decision.text })}`, decision.by, time(decision.time))
+      : [],
   );
 
 /** @param {Alert} alert */

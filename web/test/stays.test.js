@@ -74,7 +74,7 @@ test("stays, deaths and lists", async (t) => {
     await a.openChart("P-1");
     await a.record("Details", { Name: "Omar Said" });
     await a.page.goBack();
-    await a.button(/^Omar Said\s*P-1$/).waitFor();
+    await a.button(/^Omar Said\s*P-1 · Discharged.*died.?$/).waitFor();
   });
 
   await t.test("going back to Find a unit shows that it was discarded", async () => {

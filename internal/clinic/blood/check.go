@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -28,9 +29,18 @@ func (s Site) knows(key string) bool {
 
 // CheckTransfusion gives the reasons not to give the bag with a label to a patient of a blood group, at a time.
 // A label that is merely short for a bag's becomes that bag's. Any other is kept, since it may prove to be another bag.
-func (s Site) CheckTransfusion(key, patientGroup string, now int64) (Check, error) {
+// A site's own number is looked for among the keys in stock, since nothing else ties it to that number with a code.
+func (s Site) CheckTransfusion(key, patientGroup string, now int64, stock ...string) (Check, error) {
 	check := Check{Key: key, Warnings: []phrase.Phrase{}}
-	if number := key[:max(strings.LastIndexByte(key, '-'), 0)]; !s.knows(key) && s.knows(number) { // a site's own number
+	coded := slices.DeleteFunc(slices.Clone(stock), func(bag string) bool { return record.KeyOf(withoutCode(bag)) != record.KeyOf(key) })
+	switch number := withoutCode(key); {
+	case s.knows(key):
+	case len(coded) == 1 && strings.ContainsAny(record.KeyOf(key), words.Digits):
+		check.Warnings = append(check.Warnings, phrase.Say("label.takenForBag", "label", key, "unit", coded[0]))
+		check.Key, key = coded[0], coded[0]
+	case len(coded) > 0:
+		check.Warnings = append(check.Warnings, phrase.Say("label.couldBe", "units", phrase.List(phrase.Or, record.Head(coded, mostNamed))))
+	case s.knows(number):
 		check.Warnings = append(check.Warnings, phrase.Say("label.takenForNumber", "label", key, "unit", number))
 		check.Key, key = number, number
 	}
@@ -65,6 +75,8 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64) (Check, erro
 	check.Warnings = slices.Insert(check.Warnings, 0, reasons...)
 	return check, nil
 }
+
+func withoutCode(key string) string { return key[:max(strings.LastIndexByte(key, '-'), 0)] }
 
 // CheckReceipt gives the reasons not to receive a product under a label. Its expiry, which is zero if it is not known, and
 // the time of the receipt are in Unix milliseconds.

@@ -125,7 +125,7 @@ func (v review) shared(u *Unit) {
 	}
 	v.raised[u.Key] = true
 	if slices.ContainsFunc(u.Patients, func(key string) bool { return !v.own[record.KeyOf(key)] }) && len(u.Patients) > 1 {
-		v.in.RaiseHazard(record.AlertUnit, u.sharedHeadline(), u.firstGiven, recipient)
+		v.in.RaiseHazard(record.AlertUnit, u.sharedHeadline(), u.firstGiven, recipient).Unit = u.Key
 	}
 }
 

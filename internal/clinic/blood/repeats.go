@@ -23,7 +23,7 @@ func (v review) repeated(r *record.Record, u *Unit) {
 			earlier.Restated = true
 		}
 	}
-	if !reaction {
+	if !reaction && r.Field("volume_ml") != "" && earlier.Field("volume_ml") != "" {
 		v.in.Raise(record.AlertRepeat, headline, record.History{earlier, r}, Describe)
 	}
 }

@@ -110,7 +110,7 @@ func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
 		switch class, harmful := harms(name, a.name); {
 		case harmful:
 			warnings = append(warnings, phrase.Join(" ", phrase.Say("warning.allergic", "substance", phrase.Join(" ", a.Substance, phrase.Bracketed(a.Reaction))),
-				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", class))))
+				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", phrase.Term("class", class)))))
 		case !l.table.classed(name) && !name.identified():
 			unchecked = append(unchecked, phrase.Say("warning.unrecognised", "drug", drug))
 		case !l.table.classed(name) && len(a.name.classes)+len(a.name.drugs) > 0:

@@ -60,6 +60,8 @@ type Alert struct {
 	// Hazard marks a danger to the patient. It counts as acknowledged only once it has a Decision.
 	Hazard   bool      `json:"hazard,omitempty"`
 	Decision *Decision `json:"decision,omitempty"`
+	// Unit is the blood unit whose chart has the same alert. A decision that names it too settles both.
+	Unit string `json:"unit,omitempty"`
 }
 
 // Remedies says how to end each kind of dispute.

@@ -22,6 +22,8 @@ const (
 	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
 	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
 	FieldHazards    = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
+	FieldRecorder   = "referred_recorder" // who typed the original in the name of another
+	FieldNoPIN      = "referred_no_pin"   // true if its writer gave no PIN
 	FieldFirst      = "referred_first"    // true on an arrival that was written on an empty chart
 )
 

@@ -103,6 +103,12 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	at, bounds := c.bounds[r]
 	if !bounds {
 		at = sort.Search(len(periods)-1, func(i int) bool { return !c.isPast(r, periods[i].Discharge, periods[i+1].arrivals) })
+		// A return that is dated before a forgotten discharge takes no care from before the discharge that it does follow.
+		if at >= 2 && len(periods[at].arrivals) > 0 && len(periods[at-1].arrivals) == 0 {
+			if earlier := periods[at-2].Discharge; c.after(periods[at].arrivals[0], earlier) && !c.after(r, earlier) && !c.after(r, periods[at-1].Discharge) {
+				return c.periodByTime(r, periods[:at-1])
+			}
+		}
 	}
 	period := periods[at]
 	present := (showsPresence(r) || bounds && r.Kind != record.KindDischarge) && !c.followsDeath(r)

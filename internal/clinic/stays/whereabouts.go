@@ -117,6 +117,8 @@ func (c *Chart) disputedPlaces(sharedBand bool) record.History {
 	}
 	inWards := slices.DeleteFunc(slices.Clone(current), func(r *record.Record) bool { return r.Field("ward") == "" })
 	disagree = disagree || inWards.Differ(func(r *record.Record) string { return WardKey(r.Field("ward")) })
+	inBeds := slices.DeleteFunc(slices.Clone(current), func(r *record.Record) bool { return r.Field("bed") == "" })
+	disagree = disagree || inBeds.Differ((*record.Record).Band) && inBeds.Differ(func(r *record.Record) string { return record.KeyOf(r.Field("bed")) })
 
 	for _, d := range record.Tail(c.disputes, record.LeastReach) {
 		if c.InLast(d.discharge) && c.overruling(d) == nil {

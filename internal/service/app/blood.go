@@ -3,6 +3,7 @@ package app
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -54,7 +55,7 @@ func (c *check) typedLabel(label Label, at int64) (found blood.Check, err error)
 		found, err = site.Blood().CheckReceipt(key, label.Product, blood.Expiry(gjson.ParseBytes(label.Expires), site.Zone), at)
 	} else {
 		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
-		found, err = site.Blood().CheckTransfusion(key, who.BloodGroup, at)
+		found, err = site.Blood().CheckTransfusion(key, who.BloodGroup, at, c.board.stock()...)
 		found.Warnings = append(found.Warnings, c.doubtsOfPatient(who)...)
 	}
 	found.Warnings = append(found.Warnings, blood.Unchecked(label.Number)...)
@@ -118,4 +119,15 @@ func (a *App) donation(number string) ([]Bag, error) {
 		bags = append(bags, a.bag(u))
 	}
 	return bags, nil
+}
+
+// stock gives the keys of the units that can still be given.
+func (b *board) stock() (keys []string) {
+	for entity, l := range b.Lines {
+		if l.Unit != nil && l.Unit.InStock() && l.Unit.SameAs == "" {
+			keys = append(keys, entity.Key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }

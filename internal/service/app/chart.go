@@ -30,8 +30,8 @@ type Page struct {
 	Earlier  int                      `json:"earlier"`  // how many records are left out
 	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes, and of colleagues' that have no stamp
 	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
-	// WithoutPIN is the records whose writer gave no PIN, at a site that lists its carers.
-	WithoutPIN []event.ID `json:"without_pin,omitempty"`
+	// Signed has each record's signature.
+	Signed map[event.ID]phrase.Phrase `json:"signed"`
 }
 
 // A Chart is a patient's screen. Its orders are the current ones.
@@ -80,6 +80,9 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Doubt(a.doubtOfDoses(p.Chains)); page.Complete && p.AwaitsPhone() {
 		page.Lacks, page.Complete = phrase.Say("lacks.someUnheard"), false
 	}
+	if page.Complete && received != nil && !received.Complete {
+		page.Lacks = phrase.Say("lacks.referral")
+	}
 	p.Orders = slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.Current(a.siteNow()) })
 	p.Doses = nil
 	p.Transfusions = nil
@@ -122,6 +125,7 @@ func (a *App) handover() []Chart {
 // page judges a whole timeline, and then cuts it to its last lines.
 func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines int) Page {
 	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
+	page.Signed = map[event.ID]phrase.Phrase{}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline)
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
@@ -130,9 +134,7 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 	maps.Copy(page.States, labels.unsaved)
 	for _, r := range *timeline {
 		page.noteTime(r)
-		if r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN) {
-			page.WithoutPIN = append(page.WithoutPIN, r.ID)
-		}
+		page.Signed[r.ID] = r.Signature()
 		state := labels.unsaved[r.ID]
 		switch {
 		case state != "":

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -20,7 +21,7 @@ type DueQuery struct {
 	Rows int    `json:"rows"`
 }
 
-// A DueList is what needs doing for the patients on the board, the most overdue first.
+// A DueList is what needs doing for the patients on the board, the most pressing first.
 type DueList struct {
 	Rows []*DueRow `json:"rows"`
 	More int       `json:"more"`
@@ -36,16 +37,18 @@ type DueRow struct {
 
 // A Bedside is as much of a patient's summary as it takes to find them.
 type Bedside struct {
-	Key    string       `json:"key"`
-	Name   string       `json:"name"`
-	Alias  string       `json:"alias,omitempty"`
-	Triage stays.Triage `json:"triage"`
+	Key    string              `json:"key"`
+	Name   string              `json:"name"`
+	Alias  string              `json:"alias,omitempty"`
+	Triage stays.Triage        `json:"triage"`
+	Flag   *earlywarning.Score `json:"flag,omitempty"`
 	stays.Whereabouts
 }
 
 func (a *App) due(q DueQuery) DueList {
 	list := DueList{Rows: []*DueRow{}, Counts: map[string]int{}}
-	horizon := a.siteNow() + lookAhead.Milliseconds()
+	now := a.siteNow()
+	horizon := now + lookAhead.Milliseconds()
 	for _, s := range a.wardBoard() {
 		s.Brief = a.drugsOnLine(s)
 		for _, task := range a.tasksOf(s) {
@@ -54,23 +57,31 @@ func (a *App) due(q DueQuery) DueList {
 			}
 			list.Counts[task.Kind]++
 			if q.Kind == "" || q.Kind == task.Kind {
-				list.Rows = append(list.Rows, &DueRow{task, Bedside{s.Key, s.Name, s.Alias, s.Triage, s.Whereabouts}})
+				list.Rows = append(list.Rows, &DueRow{task, Bedside{s.Key, s.Name, s.Alias, s.Triage, s.Flag, s.Whereabouts}})
 			}
 		}
 	}
-	// A tourniquet that is minutes late costs a limb, so it never waits behind routine care that is days late.
-	afterTourniquets := func(row *DueRow) int {
-		if row.Kind == tasks.Tourniquet {
-			return 0
-		}
-		return 1
-	}
 	slices.SortStableFunc(list.Rows, func(x, y *DueRow) int { // of two that are due together, the more urgent patient's stays first
-		return cmp.Or(afterTourniquets(x)-afterTourniquets(y), cmp.Compare(x.Due, y.Due))
+		return cmp.Or(x.rank(now)-y.rank(now), cmp.Compare(x.Due, y.Due))
 	})
 	list.More = max(len(list.Rows)-max(q.Rows, 0), 0)
 	list.Rows = record.Head(list.Rows, max(q.Rows, 0))
 	return list
+}
+
+// rank keeps what costs a limb or a life, if it is minutes late, from waiting behind routine care that is days late.
+func (row *DueRow) rank(now int64) int {
+	switch {
+	case row.Kind == tasks.Tourniquet:
+		return 0
+	case row.Due > now:
+		return 4
+	case row.Patient.Flag != nil:
+		return 1
+	case row.Kind != tasks.Observations:
+		return 2
+	}
+	return 3
 }
 
 // tasksOf gives a patient's tasks. Hubs pass on vital signs only for a chart that is open, and a rebuild brings them

@@ -15,6 +15,9 @@ type Match struct {
 	Key  string `json:"key"`
 	Name string `json:"name"`
 	Ward string `json:"ward"`
+	// Left says that they are no longer in care. Discharged says how, if this phone has that record.
+	Left       bool   `json:"left,omitempty"`
+	Discharged string `json:"discharged,omitempty"`
 }
 
 func matchOf(card chartcache.Card) Match {
@@ -52,10 +55,7 @@ func (a *App) find(text string) Found {
 	}
 	found := Found{Matches: []Match{}, Twin: twinKey, More: max(len(cards)-most, 0)}
 	for _, card := range cards[:len(cards)-found.More] {
-		if a.files().HasLeft(card.Entity) {
-			card.Ward = ""
-		}
-		found.Matches = append(found.Matches, matchOf(card))
+		found.Matches = append(found.Matches, a.withOutcome(card))
 	}
 	found.Exact = exact
 	found.Units, _ = a.donation(text) // most text is no donation number
@@ -68,4 +68,18 @@ func (a *App) find(text string) Found {
 		}
 	}
 	return found
+}
+
+// withOutcome gives a card's match, with what the phone knows of how the patient's stay ended.
+func (a *App) withOutcome(card chartcache.Card) Match {
+	match := matchOf(card)
+	if a.files().HasLeft(card.Entity) {
+		match.Ward, match.Left = "", true
+	} else if card.Ward == "" {
+		who, _ := a.site().Find(match.Key) // reading the chart cache cannot fail
+		if !who.InCare() {
+			match.Left, match.Discharged = who.Discharged != "" || card.Placed.Seq != 0 && a.files().Finished(card.Entity), who.Discharged
+		}
+	}
+	return match
 }

@@ -29,22 +29,12 @@ type Notice struct {
 // inbox puts conflicts and refusals before late arrivals, of which an outage leaves many. Then the newest comes first.
 func (a *App) inbox() []Notice {
 	notices := append(a.refusals(), a.lostWrites()...)
-	for entity, l := range a.board.Lines {
-		for _, alert := range l.Alerts {
-			if alert.Kind == record.AlertUnit && slices.ContainsFunc(l.patientChains(), a.files().Behind) {
-				alert.Text += " " + bandsUnchecked
-			}
-			notices = append(notices, Notice{Alert: &alert, About: a.about(entity), Entity: alert.Entity, Text: alert.Text, Time: alert.Time})
+	a.board.eachAlert(func(entity event.Entity, alert record.Alert) {
+		if alert.Kind == record.AlertUnit && slices.ContainsFunc(a.board.Lines[entity].patientChains(), a.files().Behind) {
+			alert.Text += " " + bandsUnchecked
 		}
-	}
-	// A unit that went to two patients is a hazard for each. While the ward has one of those, the unit's own alert adds nothing.
-	hazards := map[string]bool{}
-	for _, n := range notices {
-		if n.Alert != nil && n.Alert.Hazard {
-			hazards[n.Alert.ID] = true
-		}
-	}
-	notices = slices.DeleteFunc(notices, func(n Notice) bool { return n.Alert != nil && !n.Alert.Hazard && hazards[n.Alert.ID] })
+		notices = append(notices, Notice{Alert: &alert, About: a.about(entity), Entity: alert.Entity, Text: alert.Text, Time: alert.Time})
+	})
 	late := func(n Notice) int {
 		if n.Alert != nil && n.Alert.Kind == record.AlertLate {
 			return 1
@@ -55,6 +45,22 @@ func (a *App) inbox() []Notice {
 		return cmp.Or(late(a)-late(b), cmp.Compare(b.Time, a.Time), cmp.Compare(a.About+a.Text, b.About+b.Text))
 	})
 	return notices
+}
+
+// eachAlert visits the alerts of the inbox. A unit that went to two patients is a hazard for each, and while the ward has
+// one of those, the unit's own alert adds nothing.
+func (b *board) eachAlert(visit func(event.Entity, record.Alert)) {
+	hazards := map[string]bool{}
+	for _, ofHazards := range []bool{true, false} {
+		for entity, l := range b.Lines {
+			for _, alert := range l.Alerts {
+				if alert.Hazard == ofHazards && (ofHazards || !hazards[alert.ID]) {
+					hazards[alert.ID] = ofHazards
+					visit(entity, alert)
+				}
+			}
+		}
+	}
 }
 
 func (a *App) refusals() []Notice {

@@ -35,7 +35,7 @@ type Paper struct {
 type Dated struct {
 	At   int64         `json:"at"`
 	Text phrase.Phrase `json:"text"`
-	By   string        `json:"by"`
+	By   phrase.Phrase `json:"by"`
 }
 
 // A Course is the doses of one drug that were given.
@@ -91,7 +91,7 @@ func (a *App) paper(key string) Paper {
 func (a *App) dated(records ...*record.Record) []Dated {
 	lines := []Dated{}
 	for _, r := range a.site().Describe(records) {
-		lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
+		lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Signature(), phrase.Plain(r.Author))})
 	}
 	return lines
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wording"
@@ -76,9 +77,7 @@ func (a *App) status() Status {
 	s.Clock = a.clock(engine)
 	s.Wording = wording.Settings(a.setting).Size()
 	s.Zone = a.setting(roster.SettingZone)
-	for _, l := range a.board.Lines {
-		s.Inbox += len(l.Alerts)
-	}
+	a.board.eachAlert(func(event.Entity, record.Alert) { s.Inbox++ })
 	s.Inbox += len(a.ownWrites.lost)
 	if engine.SetAside > 0 {
 		s.Inbox += len(a.refusals())

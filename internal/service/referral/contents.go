@@ -78,6 +78,9 @@ type Line struct {
 	Site   string          `json:"site,omitempty"`  // the name of the site that wrote it, if that is not the sender
 	Units  []string        `json:"units,omitempty"` // of blood
 	Body   json.RawMessage `json:"body"`
+	// Recorder typed it in the name of By. NoPIN says that no PIN vouches for either.
+	Recorder string `json:"recorder,omitempty"`
+	NoPIN    bool   `json:"no_pin,omitempty"`
 	// Ends is the Origin of the task that the record closes, the order that it stops, or the record that it corrects.
 	Ends string `json:"ends,omitempty"`
 	// Course is the Origin of the first order of those that an order, a dose or a stop belongs with.

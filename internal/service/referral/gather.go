@@ -166,7 +166,10 @@ func (g *gatherer) line(r *record.Record) Line {
 	if record.OfFile(r.Origin()) {
 		origin = r.Origin()
 	}
-	return Line{Origin: origin, Kind: r.Kind, At: r.At(), By: by, Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body}
+	return Line{
+		Origin: origin, Kind: r.Kind, At: r.At(), By: by, Recorder: r.Recorder(), NoPIN: r.WithoutPIN(),
+		Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body,
+	}
 }
 
 // historyLine is line, but passes on a record that an earlier referral brought as that referral had it.

@@ -257,7 +257,10 @@ func (w *writer) writeCover(carer string) {
 func (w *writer) marks(l Line) fields {
 	body := fields{
 		record.FieldOrigin: l.Origin, record.FieldOriginSite: cmp.Or(l.Site, w.Cover.From), record.FieldCourse: w.site.atHome(l.Course),
-		"at": l.At, "by": l.By,
+		"at": l.At, "by": l.By, record.FieldRecorder: l.Recorder,
+	}
+	if l.NoPIN {
+		body[record.FieldNoPIN] = true
 	}
 	var saw []string
 	for _, name := range record.Tail(l.Saw, mostSeen) { // one of this site's records may be here both as itself and restated

@@ -4,6 +4,7 @@ import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { choice, moment, number, pair, prose, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
+import { theatreWait } from "./task.js";
 import { reportTicks } from "./ticks.js";
 /** @import { Body, Chart, Line } from "../types.js" */
 
@@ -82,8 +83,10 @@ export const noteForm = (chart) =>
 
 /** @param {Chart} chart */
 export function surgeryForm(chart) {
+  const wait = theatreWait(chart);
   const fields = [
     text("procedure", t("care.procedure"), required),
+    wait?.field,
     text("indication", t("care.indication")),
     choice("side", t("care.side"), ["left", "right", "both", "neither"]),
     pair(text("team", t("care.team")), text("anaesthesia", t("care.anaesthesia"))),
@@ -95,7 +98,7 @@ export function surgeryForm(chart) {
     moment("return_at", t("task.return_at")),
     reportTicks("surgery"),
   ];
-  return chartForm(chart, { title: t("care.surgery_title"), kind: "surgery", fields });
+  return chartForm(chart, { title: t("care.surgery_title"), kind: "surgery", fields, prepare: wait?.prepare });
 }
 
 /**

@@ -14,7 +14,10 @@ function decisionForm(hazard) {
     kind: "acknowledge",
     heading: h("p", { class: "card" }, hazard.text, h("small", {}, hazard.entity.key)),
     fields: [h("p", {}, t("inbox.decide_hint")), text("decision", t("inbox.decision"), required)],
-    prepare: (body) => ({ body: { ...body, alert: hazard.id } }),
+    prepare: (body) => ({
+      body: { ...body, alert: hazard.id },
+      also: hazard.unit ? [{ type: "blood_unit", key: hazard.unit }] : [],
+    }),
   });
 }
 

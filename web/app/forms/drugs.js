@@ -32,6 +32,9 @@ function drugFields({ allergies }, route) {
   return fields;
 }
 
+/** A stroke, "per" or a unit of time, in the app's languages. */
+const perTime = /\/|\b(per|par|por)\b|hour|heure|hora|minut|год|хв|ساعة|ساعات|دقيقة/iu;
+
 /**
  * Refuses a bare number, which could be mg or ml.
  * @param {Body} body
@@ -40,7 +43,7 @@ function requireUnits({ dose, rate, max_daily }) {
   for (const amount of [dose, rate, max_daily].filter(Boolean).map(String)) {
     if (!/\p{N}/u.test(amount) || !/\p{L}/u.test(amount)) throw new Error(t("drugs.needs_unit", { amount }));
   }
-  if (rate && !/\/|\bper\b/.test(String(rate))) throw new Error(t("drugs.needs_time", { rate }));
+  if (rate && !perTime.test(String(rate))) throw new Error(t("drugs.needs_time", { rate }));
 }
 
 /**

@@ -41,7 +41,8 @@ export const moment = (name, label) => text(name, label, { type: "datetime-local
  * @param {string} name
  * @param {string} label
  */
-export const tick = (name, label) => h("label", { class: "tick" }, h("input", { type: "checkbox", name }), label);
+export const tick = (name, label, checked = false) =>
+  h("label", { class: "tick" }, h("input", { type: "checkbox", name, checked }), label);
 
 /**
  * A row of large buttons, of which one can be chosen.

@@ -138,7 +138,17 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
 export const patient = (key) => ({ type: "patient", key });
 
 /** The kinds of record that say that the patient is here, unless they are paperwork. */
-const careKinds = ["triage", "vitals", "drug_order", "drug_dose", "transfusion", "surgery", "move", "discharge", "task"];
+const careKinds = [
+  "triage",
+  "vitals",
+  "drug_order",
+  "drug_dose",
+  "transfusion",
+  "surgery",
+  "move",
+  "discharge",
+  "task",
+];
 
 /**
  * Asks which stay a record of care is in, if the patient has been discharged.

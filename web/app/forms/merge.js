@@ -36,7 +36,9 @@ function differences(a, b) {
     blood_group: ({ blood_group }) => blood_group,
     triage: ({ triage }) => term("category", triage.category),
     place: ({ discharged, place }) =>
-      discharged ? t("merge.discharged", { outcome: term("outcome", discharged) }) : place.ward,
+      discharged
+        ? t("merge.discharged", { outcome: term("outcome", discharged) })
+        : dotted(place.ward, a.place.bed && b.place.bed && t("patient.bed", { bed: place.bed })),
   };
   return Object.entries(facts)
     .filter(([, of]) => of(a) && of(b) && of(a) !== of(b))

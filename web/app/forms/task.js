@@ -1,10 +1,12 @@
 // Forms that open a task, and that say it is done.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
+import { record } from "../record.js";
 import { siteNow } from "../time.js";
-import { choice, moment, required, text } from "./fields.js";
-import { chartForm } from "./form.js";
-/** @import { Chart, Task } from "../types.js" */
+import { dotted } from "../words.js";
+import { choice, moment, required, text, tick } from "./fields.js";
+import { chartForm, patient } from "./form.js";
+/** @import { Body, Chart, Task } from "../types.js" */
 
 /** @param {Chart} chart */
 export const tourniquetForm = (chart) =>
@@ -52,3 +54,25 @@ export const doneForm = (chart, task, title) =>
     fields: [h("p", { class: "card" }, title), text("note", t("chart.note"))],
     prepare: (body) => ({ body: { ...body, task: task.kind, done: task.record, text: task.text } }),
   });
+
+/**
+ * Lets an operation's note end the patient's wait for theatre, if they are waiting. It may have been on another wound.
+ * @param {Chart} chart
+ */
+export function theatreWait(chart) {
+  const task = chart.tasks.find(({ kind }) => kind === "theatre");
+  if (!task) return undefined;
+  const form = crypto.randomUUID();
+  /** @param {Body} filled */
+  const prepare = ({ ends_wait, ...body }) => {
+    if (!ends_wait) return { body };
+    const done = { task: task.kind, done: task.record, text: task.text };
+    const older = Number(body.end ?? body.start ?? body.at ?? Infinity) < (task.since ?? 0);
+    return {
+      body,
+      warnings: older ? [t("task.before_wait")] : [],
+      first: () => record({ ...patient(chart.key), kind: "task", body: done, form }),
+    };
+  };
+  return { field: tick("ends_wait", dotted(t("task.ends_wait"), task.text), task.due <= siteNow()), prepare };
+}

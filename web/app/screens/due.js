@@ -1,4 +1,4 @@
-// What needs doing now: one list for the ward, by time.
+// What needs doing now: one list for the ward.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
@@ -9,6 +9,7 @@ import { bedOf, section, triageTag } from "../parts.js";
 import { siteNow } from "../time.js";
 import { dotted, nameOf } from "../words.js";
 import { chartScreen } from "./chart.js";
+import { flagLine } from "./flag.js";
 import { taskLines } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { DueRow } from "../types.js" */
@@ -26,7 +27,13 @@ function row(task, ward) {
     "button",
     { class: "row task", onclick: () => open(chartScreen(patient.key)) },
     triageTag(patient),
-    h("span", {}, h("div", {}, dotted(nameOf(patient), bedOf(patient, ward), patient.key)), taskLines(task)),
+    h(
+      "span",
+      {},
+      h("div", {}, dotted(nameOf(patient), bedOf(patient, ward), patient.key)),
+      taskLines(task),
+      flagLine(patient),
+    ),
   );
 }
 

@@ -1,6 +1,6 @@
 // Finds a patient of any ward by wristband or name, and blood by its number. A scanner that types and presses Enter opens the chart.
 import { fill, h } from "../../common/dom.js";
-import { t } from "../../common/messages.js";
+import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
@@ -15,12 +15,13 @@ import { chartScreen } from "./chart.js";
 const searchAgainMs = 1000; // while what was found may be out of date
 
 /** @param {Match} match */
-export function matchRow({ key, name, ward }) {
+export function matchRow({ key, name, ward, left, discharged }) {
+  const outcome = discharged ? t("patient.discharged", { outcome: term("outcome", discharged) }) : t("find.left");
   const label = h(
     "span",
     {},
     h("strong", {}, name || t("patient.no_name")),
-    h("small", {}, dotted(key, wardName(ward))),
+    h("small", {}, dotted(key, wardName(ward), left && outcome)),
   );
   return button(label, () => open(chartScreen(key)), "row");
 }
@@ -31,6 +32,7 @@ export function matchRow({ key, name, ward }) {
  * @param {string} ward
  */
 function listed({ lacks, matches, more, exact, units }, text, ward) {
+  const wristband = /\p{N}/u.test(text) ? text : undefined;
   const nothing = matches.length + units.length === 0;
   return [
     lacks !== "" && h("p", { class: "lacks caution", role: "status" }, lacks),
@@ -42,9 +44,9 @@ function listed({ lacks, matches, more, exact, units }, text, ward) {
     // A wristband that this phone has not met may be the start of ones that it has.
     !exact &&
       units.length === 0 &&
-      (nothing || /\p{N}/u.test(text)) && [
+      (nothing || wristband !== undefined) && [
         button(t("find.open", { wristband: text }), () => open(chartScreen(text)), "wide"),
-        button(t("find.register"), () => open(registerForm(ward)), "wide"),
+        button(t("find.register"), () => open(registerForm(ward, wristband)), "wide"),
       ],
   ];
 }

@@ -71,18 +71,16 @@ export function handoverScreen({ ward, name }) {
     const columns = ["patient", "condition", "drugs", "to_check"].map((name) =>
       h("th", { scope: "col" }, t(`paper.column_${name}`)),
     );
+    const title = dotted(wardName(ward) || t("board.all_wards"), t("board.patients", { n: charts.length }), made, name);
+    const onEachPage = h("tr", { class: "running-head" }, h("td", { colspan: columns.length }, title));
     const rows = charts.map((chart) => row(chart, ward));
     return [
       button(t("paper.print"), printAfresh, "primary wide"),
-      h(
-        "h2",
-        {},
-        dotted(wardName(ward) || t("board.all_wards"), t("board.patients", { n: charts.length }), made, name),
-      ),
+      h("h2", {}, title),
       notice,
       charts.length === 0
         ? nothing(t("board.nobody"))
-        : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, rows)),
+        : h("table", {}, h("thead", {}, onEachPage, h("tr", {}, columns)), h("tbody", {}, rows)),
     ];
   };
   return { title: t("paper.handover"), live: true, restMs: 10_000, draw };

@@ -43,15 +43,10 @@ export function caveats(page) {
  * @param {Line} line
  * @param {Page} page
  */
-function byline({ id, time, author, body }, page) {
+function byline({ id, time, author }, page) {
   const given = page.at[id];
   const at = given === undefined ? when(time) : t("history.written_later", { given: when(given), written: when(time) });
-  return dotted(
-    at,
-    typeof body?.by === "string" && body.by,
-    page.without_pin?.includes(id) && t("roles.no_pin"),
-    author,
-  );
+  return dotted(at, page.signed[id], author);
 }
 
 /**

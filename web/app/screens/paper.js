@@ -30,6 +30,7 @@ const courseEntry = ({ doses, first, last }) =>
       {},
       dotted(
         t("paper.last_dose", { time: dated(last.at) }),
+        last.by,
         doses > 1 && t("paper.doses", { n: doses, time: dated(first) }),
       ),
     ),
@@ -155,7 +156,10 @@ export function paperScreen(key) {
         h("small", {}, t("paper.made", { time: inFull(siteNow()), phone: name })),
         identity(paper),
         standing(paper),
-        section(t("paper.hazards"), decidedHazards(paper.alerts, dated).map((text) => line(text))),
+        section(
+          t("paper.hazards"),
+          decidedHazards(paper.alerts, dated).map((text) => line(text)),
+        ),
         section(t("referral.heading"), letter(paper)),
         section(
           t("paper.tasks"),

@@ -1,0 +1,25 @@
+package record
+
+import (
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+)
+
+// Recorder is who typed a record in the name of another, at the site where it was first written.
+func (r *Record) Recorder() string {
+	if r.Origin() != "" {
+		return r.Field(FieldRecorder)
+	}
+	return r.Field("recorder")
+}
+
+// WithoutPIN reports whether that site listed its carers, and the record's writer gave no PIN.
+func (r *Record) WithoutPIN() bool {
+	return r.Field(FieldNoPIN) == "true" || r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN)
+}
+
+// Signature says who gave the care, and what that rests on.
+func (r *Record) Signature() phrase.Phrase {
+	by, recorder := r.Field("by"), r.Recorder()
+	return phrase.Join(" · ", by, phrase.When(recorder != by, phrase.Label("record.recordedBy", recorder)), phrase.When(r.WithoutPIN(), phrase.Say("record.noPIN")))
+}
