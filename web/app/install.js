@@ -67,6 +67,12 @@ async function look() {
   lookedAt = performance.now();
 }
 
+/** The version that this page is. It must be asked as the page opens, since another tab may later fetch a newer one. */
+export async function openedRelease() {
+  await look();
+  return running?.version;
+}
+
 /** Has the browser stop looking for workers where an earlier release registered its own. */
 async function moveWorker() {
   const registration = await navigator.serviceWorker.getRegistration();

@@ -6,7 +6,7 @@ import { showCarer } from "./carer.js";
 import { cover, covered } from "./cover.js";
 import { secureSettings } from "./device.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
-import { CutShort, install, installed, keepInstalled, updateNeeded } from "./install.js";
+import { CutShort, install, installed, keepInstalled, openedRelease, updateNeeded } from "./install.js";
 import { join } from "./join.js";
 import { followWording, loadLanguage } from "./language.js";
 import { lock, watchLock } from "./lock.js";
@@ -100,7 +100,7 @@ async function followSlip() {
 
 async function main() {
   showSite();
-  await claimTab(waitForTab, () => halt(t("start.moved_tab"), t("start.one_tab")));
+  await claimTab(waitForTab, () => halt(t("start.moved_tab"), t("start.one_tab")), openedRelease());
   await secureSettings();
   if (hasMoved()) return location.reload();
   loadEngine();

@@ -17,6 +17,8 @@ export const incomplete = () => false;
 export const updateReady = () => false;
 /** @type {typeof Browser.updateNeeded} */
 export const updateNeeded = () => false;
+/** @type {typeof Browser.openedRelease} */
+export const openedRelease = () => Promise.resolve(undefined);
 /** @type {typeof Browser.version} */
 export const version = () => device().version;
 

@@ -1,6 +1,6 @@
 // The app among servers of other releases, which scripts/other-releases builds.
 import assert from "node:assert/strict";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { binary, eventually, root, Site } from "./site.js";
@@ -74,6 +74,27 @@ for (const release of ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]) {
     const worker = "navigator.serviceWorker.ready.then((r) => (r.waiting ?? r.active).scriptURL)";
     await eventually(async () => assert.doesNotMatch(await phone.page.evaluate(worker), /\/sw\.js$/));
     await staysAheadOfAnOldServer(site, phone);
+  });
+}
+
+for (const [from, to] of [
+  [program("0.7.0"), binary],
+  [binary, program("later")],
+]) {
+  test(`a waiting tab of ${basename(from)} does not hold an update back`, async (t) => {
+    const { site, phone } = await foundWith(t, from);
+    const waiting = await phone.newTab();
+    await waiting.sees("Open in another tab");
+    await phone.page.bringToFront();
+    await site.stop();
+    await phone.press("Ward");
+    await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+
+    site.binary = to;
+    await site.serve();
+    await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+    await phone.enterPin();
+    await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
   });
 }
 

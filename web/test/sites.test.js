@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { screenshot, trust } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
+import { checkedWithServer } from "./ward.js";
 
 test("from a practice site to a real one", async (t) => {
   const practice = await Site.found("--practice");
@@ -133,4 +134,20 @@ test("a join that seemed to fail does not keep the phone from another site's sli
     await phone.reload();
     await phone.sees("Not for real patients");
   });
+});
+
+test("a second site can be joined while the first site's server is on", async (t) => {
+  const [first, second] = await Promise.all([Site.found(), Site.found()]);
+  t.after(() => Promise.all([first.destroy(), second.destroy()]));
+  const phone = await Phone.enrol(first, { name: "red", carer: "Amina" });
+  t.after(() => phone.close());
+  trust(phone.home, second.authority);
+  await phone.restart();
+  for (const button of ["More", "Sites", "Join another site"]) await phone.press(button);
+  await phone.page.getByLabel("Invitation link").fill(second.run("invite", "--name", "blue", "--ward", "A"));
+  await phone.press("Join");
+  await phone.enterPin();
+  await checkedWithServer(phone);
+  await phone.record("Register", { Wristband: "P-1", Name: "Casualty" });
+  await eventually(() => assert.equal(second.events().length, 1));
 });

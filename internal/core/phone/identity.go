@@ -3,6 +3,7 @@ package phone
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -19,6 +20,7 @@ var (
 	ErrNotEnrolled = errors.New("this phone has not joined a site")
 	ErrEnrolled    = errors.New("this phone has already joined a site")
 	ErrRefused     = errors.New("the server refused this phone")
+	ErrOtherSite   = fmt.Errorf("%w: it belongs to another site, or was not made with this site's kit", ErrRefused)
 	errStranded    = errors.New("this phone has writes that a new enrolment could not send; export them, then join from an empty folder")
 	errMirror      = errors.New("a mirror takes no writes")
 )

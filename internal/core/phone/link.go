@@ -163,7 +163,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	transcript := wire.Transcript(l.hello, m, l.binding)
 	switch {
 	case !m.Cert.From(p.id.Site):
-		return fmt.Errorf("%w: it belongs to another site, or was not made with this site's kit", ErrRefused)
+		return ErrOtherSite
 	case !m.Cert.Key.Signed(trust.ForServerProof, transcript, m.Signature):
 		return fmt.Errorf("%w: it names this site, but its proof is not for this connection; something in between, such as a proxy, "+
 			"is ending TLS, and must instead pass the connection through untouched", ErrRefused)

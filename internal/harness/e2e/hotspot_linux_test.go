@@ -1,39 +1,23 @@
 package e2e
 
 import (
-	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
+
+	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/storage/kit"
 )
 
-// The test runs itself again in a network namespace of its own, where the phones can change networks, and where
-// their multicast reaches nobody else.
 func TestATeamOnANewNetworkKeepsCopying(t *testing.T) {
 	t.Parallel()
-	if os.Getenv("LIFEBOAT_TEST_NAMESPACE") == "" {
-		if out, err := exec.Command("unshare", "-rn", "ip", "link", "add", "lan0", "type", "veth", "peer", "wifi0").CombinedOutput(); err != nil {
-			t.Skipf("cannot make a private network: %v: %s", err, out)
-		}
-		again := exec.Command("unshare", "-rn", os.Args[0], "-test.run=^"+t.Name()+"$")
-		again.Env = append(os.Environ(), "LIFEBOAT_TEST_NAMESPACE=1")
-		if out, err := again.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
+	ip, inside := privateNetwork(t)
+	if !inside {
 		return
-	}
-	ip := func(commands ...string) {
-		for _, words := range commands {
-			if out, err := exec.Command("ip", strings.Fields(words)...).CombinedOutput(); err != nil {
-				t.Fatalf("ip %s: %v: %s", words, err, out)
-			}
-		}
 	}
 	joinNetwork := func(address string) {
 		ip("link add lan0 type veth peer wifi0", "addr add "+address+"/24 dev lan0", "link set lan0 up", "link set wifi0 up")
 	}
-	ip("link set lo up")
 	joinNetwork("192.168.1.2")
 	root := t.TempDir()
 	site := &site{t: t, root: root, kit: filepath.Join(root, "kit")}
@@ -49,4 +33,27 @@ func TestATeamOnANewNetworkKeepsCopying(t *testing.T) {
 	joinNetwork("192.168.43.7")
 	writeCopied(10, phones...)
 	site.eachHandsOverAll(first, 84, phones)
+}
+
+func TestAServerIsFoundOnEachOfItsNetworks(t *testing.T) {
+	t.Parallel()
+	ip, inside := privateNetwork(t)
+	if !inside {
+		return
+	}
+	ip("link add sat0 type veth peer sat1", "addr add 10.88.0.2/24 dev sat0", "link set sat0 up", "link set sat1 up")
+	ip("link add lan0 type veth peer wifi0", "addr add 192.168.1.2/24 dev lan0", "link set lan0 up", "link set wifi0 up")
+	root := t.TempDir()
+	site := &site{t: t, root: root, kit: filepath.Join(root, "kit")}
+	run(t, "init", "--data", site.path("first"), "--kit", site.kit, "--name", "Ridgeback")
+	site.serve("first", ":7443")
+	k, err := kit.Load(site.kit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, address := range []string{"10.88.0.2:7443", "192.168.1.2:7443"} {
+		eventually(t, "the server is found at "+address, func() bool {
+			return slices.ContainsFunc(discovery.Browse(t.Context(), discovery.Servers, k.Site(), 8), func(f discovery.Found) bool { return f.Address == address })
+		})
+	}
 }

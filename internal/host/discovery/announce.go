@@ -54,21 +54,22 @@ func Announce(instance Instance, log *slog.Logger) (stop func() error) {
 
 // announcer keeps one socket open on each network where an instance is announced.
 type announcer struct {
-	instance Instance
-	log      *slog.Logger
-	networks []network
-	sockets  []*net.UDPConn
-	failed   bool // a socket could not be opened, so the next check tries again
+	instance   Instance
+	log        *slog.Logger
+	generation uint64
+	networks   []network
+	sockets    []*net.UDPConn
+	failed     bool // a socket could not be opened, so the next check tries again
 }
 
 func (a *announcer) followNetworks() {
-	networks := networksWith(a.instance.IP)
-	changed := !slices.Equal(networks, a.networks)
+	generation, networks := lan.Generation(), networksWith(a.instance.IP)
+	changed := generation != a.generation || !slices.Equal(networks, a.networks)
 	if !changed && !a.failed {
 		return
 	}
 	_ = a.closeSockets() // they are replaced whether or not they close cleanly
-	a.networks, a.failed = networks, false
+	a.generation, a.networks, a.failed = generation, networks, false
 	for _, on := range networks {
 		socket, err := listenOn(on)
 		if err != nil {

@@ -16,10 +16,20 @@ type Adapter struct {
 	Addresses []netip.Prefix
 }
 
-var given atomic.Pointer[[]Adapter]
+var (
+	given      atomic.Pointer[[]Adapter]
+	generation atomic.Uint64
+)
 
 // SetAdapters replaces the system's list from now on.
-func SetAdapters(adapters []Adapter) { given.Store(&adapters) }
+func SetAdapters(adapters []Adapter) {
+	given.Store(&adapters)
+	generation.Add(1)
+}
+
+// Generation changes whenever the shell names another network. A socket that was tied before then is dead, even if the
+// addresses are the same, and its owner must open another.
+func Generation() uint64 { return generation.Load() }
 
 // Adapters lists the machine's adapters. An error is the same as having none.
 func Adapters() (adapters []Adapter) {

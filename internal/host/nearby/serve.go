@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/wake"
@@ -44,8 +45,10 @@ func (n *Network) keepListening(ctx context.Context, host *phonehost.Host) {
 	}
 }
 
-// listen keeps the phone's sockets open, until ctx ends, the phone sleeps, or its servers move onto or off loopback.
+// listen keeps the phone's sockets open, until ctx ends, the phone sleeps, it joins a network anew, or its servers move
+// onto or off loopback.
 func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
+	generation := lan.Generation()
 	beyondLoopback := discovery.OnNetwork(host.ServerAddresses())
 	n.beyondLoopback.Store(beyondLoopback)
 	var ip net.IP // every address
@@ -77,7 +80,7 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 			current.end()
 			current = n.announce(ip, text)
 		}
-		if !wake.After(ctx, checkNetworksEvery) || host.Asleep() {
+		if !wake.After(ctx, checkNetworksEvery) || host.Asleep() || lan.Generation() != generation {
 			break
 		}
 	}

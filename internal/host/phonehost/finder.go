@@ -3,6 +3,7 @@ package phonehost
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -187,14 +188,29 @@ func (f *finder) discover(ctx context.Context, discoveries chan<- []string) {
 	}
 }
 
-// dialFailed notes why there is no link. A refusal says more than a failed dial, and is kept.
+// dialFailed notes why there is no link.
 func (h *Host) dialFailed(err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.trouble == nil {
 		h.cfg.Log.Warn("no server yet; still trying", "reason", err)
 	}
+	h.noteUnlessRefused(err)
+}
+
+// hungUp notes why the engine ended a session. Another site's server is a refusal only where this site's should be.
+// At an address that the host merely tries, such as the one that the app came from, it is as if nobody had answered.
+func (h *Host) hungUp(s *session, why error) {
+	if errors.Is(why, phone.ErrOtherSite) && s != nil && slices.Contains(h.cfg.Addresses, s.url) && !slices.Contains(h.phone.Addresses(), s.url) {
+		h.noteUnlessRefused(fmt.Errorf("the server at %s belongs to another site, or was not made with this site's kit", s.url))
+		return
+	}
+	h.trouble = why
+}
+
+// noteUnlessRefused keeps a refusal, which says more than any other trouble.
+func (h *Host) noteUnlessRefused(trouble error) {
 	if !errors.Is(h.trouble, phone.ErrRefused) {
-		h.trouble = err
+		h.trouble = trouble
 	}
 }

@@ -59,7 +59,7 @@ func (h *Host) drain(tick bool) step {
 	h.flushers = nil
 	h.settlers = nil
 	if s.Hangup != nil {
-		h.trouble = s.Hangup
+		h.hungUp(s.session, s.Hangup)
 	}
 	if s.session != nil && (h.asleep || !s.session.trusted) {
 		status := h.phone.Status()

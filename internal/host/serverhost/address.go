@@ -84,7 +84,8 @@ func (h *Host) preparedURL() string {
 	return ""
 }
 
-// useAddress announces the server at an address, and has phones given it unless the operator has named another.
+// useAddress has phones given an address, unless the operator has named another. It announces the server on every network
+// where it listens, since it cannot know which one the phones are on.
 func (h *Host) useAddress(ip net.IP) {
 	h.web.ip = ip
 	urls := h.cfg.URLs
@@ -102,6 +103,6 @@ func (h *Host) useAddress(ip net.IP) {
 		return
 	}
 	id := h.Identity()
-	server := discovery.Instance{Service: discovery.Servers, Site: id.Site, Key: id.Cert.Key, IP: ip, Port: h.web.listening.Port}
+	server := discovery.Instance{Service: discovery.Servers, Site: id.Site, Key: id.Cert.Key, IP: h.web.listening.IP, Port: h.web.listening.Port}
 	h.web.unannounce = discovery.Announce(server, h.cfg.Log)
 }

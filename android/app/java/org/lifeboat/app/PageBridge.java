@@ -72,7 +72,7 @@ public final class PageBridge {
 
   private boolean copyTo(Uri place) {
     try (InputStream in = new FileInputStream(draft);
-        OutputStream out = activity.getContentResolver().openOutputStream(place)) {
+        OutputStream out = activity.getContentResolver().openOutputStream(place, "wt")) { // "w" may keep an old end
       byte[] buffer = new byte[64 << 10];
       for (int n = in.read(buffer); n >= 0; n = in.read(buffer)) {
         out.write(buffer, 0, n);
