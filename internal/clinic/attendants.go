@@ -57,6 +57,9 @@ func (a Attendants) AttendedBy(phone event.PhoneID, at int64) bool {
 func (sum Summary) Narrowed(d record.Doubt) record.Doubt {
 	a := sum.Attendants
 	d.Silences = slices.DeleteFunc(slices.Clone(d.Silences), func(s silence.Silence) bool {
+		if s.Held != (event.Entity{}) {
+			return !record.AwaitsReview(sum.Chains, s)
+		}
 		wasThere := sum.InWard(s.Ward) || a.Left[stays.WardKey(s.Ward)] > s.Knew-record.CloseCare.Milliseconds()
 		return s.Ward != "" && !wasThere && !a.Anyone && !a.AttendedBy(s.Phone, s.Knew)
 	})
@@ -69,7 +72,7 @@ func (sum Summary) Doubted(d record.Doubt) drugs.Brief { return sum.Brief.Doubte
 // site is the one that the patient is folded by, with only the doubt that bears on them.
 func (p person) site() record.Site {
 	site := p.family.site
-	if slices.ContainsFunc(site.Doubt.Silences, func(s silence.Silence) bool { return s.Ward != "" }) {
+	if slices.ContainsFunc(site.Doubt.Silences, func(s silence.Silence) bool { return s.Ward != "" || s.Held != event.Entity{} }) {
 		sum, _ := Site(site).outline(p)
 		sum.Attendants = p.attendants(sum)
 		site.Doubt = sum.Narrowed(site.Doubt)

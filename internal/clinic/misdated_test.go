@@ -112,3 +112,16 @@ func TestAFastClockPutsOffNoDoseAndNoTourniquet(t *testing.T) {
 	brief := patient(t, s, "P").Doubted(record.Doubt{Now: s.Now.UnixMilli()})
 	equal(t, "with no stamp, it is asked about now", len(brief.DueUnknown) == 1 && brief.DueUnknown[0].At == s.Now.UnixMilli(), true)
 }
+
+func TestATimeThatIsTypedByAWrongClockIsAsDoubtfulAsTheClock(t *testing.T) {
+	for _, by := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		for typedOff, alerts := range map[time.Duration]int{by: 1, 0: 0} {
+			s := inOutage()
+			order := s.Write(1, "P", "drug_order", `{"drug":"morphine","every_h":4}`)
+			s.Now = s.Now.Add(time.Hour)
+			s.Write(2, "P", "drug_dose", `{"order":%q,"at":%d}`, order, s.Now.Add(typedOff-10*time.Minute).UnixMilli())
+			misdate(s, by)
+			equal(t, "alerts", alertsOfKind(patient(t, s, "P"), "clock"), alerts)
+		}
+	}
+}

@@ -143,3 +143,17 @@ test("a mass casualty", async (t) => {
     assert.deepEqual([...gate.errors, ...ward.errors], []);
   });
 });
+
+test("a change of ward reaches an intake that is open", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const gate = await Phone.enrol(site, { name: "gate", carer: "Amina", ward: "B" });
+  t.after(() => gate.close());
+  await gate.press("Mass casualty");
+  site.run("ward", "gate", "A");
+  const ward = `import("/app/engine.js").then(({ call }) => call("status")).then(({ ward }) => ward)`;
+  await eventually(async () => assert.equal(await gate.page.evaluate(ward), "A"));
+  await gate.fill({ Wristband: "P-1" });
+  await gate.press("Red");
+  await eventually(() => assert.equal(site.events().find(({ kind }) => kind === "register")?.body.ward, "A"));
+});

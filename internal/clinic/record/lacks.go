@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/silence"
 )
@@ -20,14 +21,26 @@ type Doubt struct {
 	Live phrase.Phrase
 	// Silences is the phones that may hold doses which the last server lacked.
 	Silences []silence.Silence
+	// Held says that some of the chart's records await review.
+	Held bool
 	// Now is the holder's time, if it may have records with no stamp.
 	Now int64
+}
+
+// AwaitsReview reports whether some silences say that the server holds records of one of some chains for review.
+func AwaitsReview(chains []event.Entity, silences ...silence.Silence) bool {
+	return slices.ContainsFunc(silences, func(s silence.Silence) bool {
+		same := func(chain event.Entity) bool {
+			return TypeOf(chain) == TypeOf(s.Held) && KeyOf(chain.Key) == KeyOf(s.Held.Key)
+		}
+		return s.Held == silence.AnyChart || s.Held.Type != "" && slices.ContainsFunc(chains, same)
+	})
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.
 func (s Site) Lacks(timeline []*Record, d Doubt) phrase.Phrase {
 	missing := slices.DeleteFunc(slices.Clone(timeline), func(r *Record) bool { return !r.Missing || r.Struck })
-	caveat := s.caveat(d)
+	caveat := phrase.Join(" ", phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
 	if len(missing) == 0 {
 		return cmp.Or(caveat, phrase.Say("lacks.nothing"))
 	}
@@ -40,7 +53,7 @@ func allergyVerdict(missing History, d Doubt) phrase.Phrase {
 		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
 	})
 	switch {
-	case doubtful || d.Gaps || d.Since == 0 && d.Rebuilding:
+	case doubtful || d.Held || d.Gaps || d.Since == 0 && d.Rebuilding:
 		return phrase.Say("lacks.allergiesIncomplete")
 	case d.Offline || d.Unheard != 0 || d.Rebuilding:
 		return phrase.Say("lacks.noAllergyKnownMissing")

@@ -20,8 +20,20 @@ func (r *Record) TimeInDoubt() bool {
 	case r.Position.Seq != 0 && !r.SlowToArrive() && !r.DatedAfterStamp():
 		return false
 	}
-	at, stated := r.StatedTime() // a time that is the same as the clock's was most likely read from it
-	return !stated || max(at-r.Time, r.Time-at) < AtTheTime.Milliseconds()
+	return !r.correctsClock()
+}
+
+// correctsClock reports whether the record states a time that its wrong clock would not have offered. A form starts from
+// the clock's date, so "ten minutes ago" is as wrong as the clock is.
+func (r *Record) correctsClock() bool {
+	at, stated := r.StatedTime()
+	switch {
+	case !stated || r.Position.Seq != 0 && at-r.Entry.Stamped*1000 > lateAfter.Milliseconds():
+		return false
+	case r.DatedAfterStamp():
+		return true
+	}
+	return at-r.Time >= AtTheTime.Milliseconds()
 }
 
 // DatedAfterStamp reports whether the author's clock was well ahead of the server's.

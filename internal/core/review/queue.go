@@ -21,10 +21,11 @@ type Queue struct {
 	history *history.History
 	store   store.Store
 
-	sizes   map[string]int // of each record, by its key
-	bytes   int
-	listed  listing  // as it was when records were last put on the roster
-	damaged []string // the keys of records that could not be read
+	sizes     map[string]int // of each record, by its key
+	bytes     int
+	listed    listing // as it was when records were last put on the roster
+	sightings map[event.ID]sighting
+	damaged   []string // the keys of records that could not be read
 
 	voidsNoted int                       // since it was opened
 	lacked     map[event.ID][]event.Span // the void positions of events that have not come
@@ -46,6 +47,7 @@ type listing struct{ held, acts int }
 // OpenQueue lists the held events of a store, and where they had been stamped. It reads none of them.
 func OpenQueue(h *history.History, st store.Store) *Queue {
 	q := &Queue{history: h, store: st, sizes: held.List(st), lacked: map[event.ID][]event.Span{}, alike: map[[2]event.Position]bool{}}
+	q.sightings = map[event.ID]sighting{}
 	for _, size := range q.sizes {
 		q.bytes += size
 	}

@@ -31,6 +31,8 @@ const (
 // attendance is one phone's comings and goings, by the monotonic clock.
 type attendance struct {
 	stance   wire.Stance
+	ward     string        // as it last knew it
+	writes   bool          // by the role that it last knew
 	contact  time.Duration // its last message in an open term
 	returned time.Duration // its first since it was last silent
 	seen     bool          // there has been one
@@ -58,6 +60,7 @@ func (r *RollCall) attend(c *clients.Session) {
 		r.noteReturn(a)
 	}
 	a.stance, a.contact, a.seen, a.weighed = c.Stance, now, true, false
+	a.ward, a.writes = c.Client.Member.Ward, c.Client.Member.Role.Writes()
 	if a.stance != wire.InUse || c.Client.Current.Mono >= a.vanished {
 		a.vanished = 0
 	}
@@ -144,8 +147,8 @@ func (r *RollCall) Silences(roll Result) []silence.Silence {
 		if a.contact < r.outage.ended {
 			ended = max(ended, r.siteTime(r.outage.ended))
 		}
-		if a.vanished != 0 && h.Member.Role.Writes() {
-			all = append(all, silence.Silence{Phone: h.Member.Phone, Ward: h.Member.Ward, Knew: r.siteTime(max(a.vanished, r.outage.ended)), Until: until})
+		if a.vanished != 0 && a.writes {
+			all = append(all, silence.Silence{Phone: h.Member.Phone, Ward: a.ward, Knew: r.siteTime(max(a.vanished, r.outage.ended)), Until: until})
 		}
 	}
 	if r.outage.goesOn {

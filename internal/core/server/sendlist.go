@@ -19,7 +19,7 @@ func (s *Server) sendLists() {
 		return
 	}
 	basis := s.reads.lister.Basis(s.clock.Present(), string(s.stateNow()), s.sharedVersion())
-	basis.Silences = s.roll.Silences(s.rollCall())
+	basis.Silences = s.silences(s.rollCall())
 	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/model/silence"
 )
 
 // shortfall is Rebuilding or Gaps. It is empty where neither holds, and the roll call decides.
@@ -61,7 +62,7 @@ func (s *Server) standing() Standing {
 	roll := s.rollCall()
 	return s.shown(report.StandingOf(s.history, report.Evidence{
 		Roll:      roll,
-		Silences:  s.roll.Silences(roll),
+		Silences:  s.silences(roll),
 		Shortfall: s.shortfall(),
 		Voided:    s.rebuild.salvager.Voided().Len(),
 		Review:    slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
@@ -80,4 +81,9 @@ func (s *Server) shown(standing Standing) Standing {
 		s.watcher(standing, func() int { return s.ledger.View().Events() })
 	}
 	return standing
+}
+
+// silences is all that may hide a dose from a chart: silent phones, and records that await review.
+func (s *Server) silences(roll rollcall.Result) []silence.Silence {
+	return append(s.roll.Silences(roll), s.rebuild.review.Silences(s.clock.Believed())...)
 }

@@ -13,7 +13,12 @@ type Silence struct {
 	Knew int64
 	// Until is the latest time at which they are taken to have been in use.
 	Until int64
+	// Held, if it is set, is the one chart that this bears on: the server has records of it, which await review.
+	Held event.Entity
 }
+
+// AnyChart is held if the charts that await review are too many to name, or are not known.
+var AnyChart = event.Entity{Key: "*"}
 
 // AfterOutage stands for all the phones that have not been heard since an outage ended.
 func AfterOutage(ended int64) Silence { return Silence{Knew: ended, Until: ended} }

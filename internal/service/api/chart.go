@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -325,6 +326,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.Fingerprint = read[c.Entity].Fingerprint
 	c.Partial = c.Partial || mayLack
 	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard), Silences: st.Silences}
+	doubt.Held = record.AwaitsReview(slices.Collect(maps.Keys(read)), st.Silences...)
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}
@@ -334,7 +336,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		doubt = c.narrow(doubt)
 	}
 	if c.Patient != nil {
-		if c.Patient.Doubt(doubt); c.Patient.AwaitsPhone() {
+		if c.Patient.Doubt(doubt); c.Patient.AwaitsPhone() && !doubt.Held {
 			doubt.Unheard = cmp.Or(doubt.Unheard, -1)
 		}
 	}

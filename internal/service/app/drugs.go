@@ -67,6 +67,8 @@ func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.P
 	draft := record.Draft(w.Kind, w.Body)
 	engine, answered := c.host.Status(), c.askHub(who.Chains)
 	switch doubt := c.doubtOfDoses(who.Chains); {
+	case couldHarm(draft) && record.AwaitsReview(who.Chains, doubt.Silences...):
+		return []phrase.Phrase{phrase.Say("lacks.held")}
 	case draft.Kind != record.KindDose || !drugs.Given(draft) || !engine.Enrolled:
 	case !serving(engine) && !answered:
 		return []phrase.Phrase{colleaguesUnheard}
@@ -80,6 +82,11 @@ func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.P
 		return []phrase.Phrase{phoneUnheard + " " + mayHaveGiven}
 	}
 	return nil
+}
+
+// couldHarm reports whether a draft is of care that an unseen allergy or dose would make unsafe.
+func couldHarm(draft *record.Record) bool {
+	return draft.Kind == record.KindDose && drugs.Given(draft) || draft.Kind == record.KindOrder && !draft.Stops()
 }
 
 // renewList has a check wait for the server's list, if the phone's is too old to vouch for a dose.

@@ -96,6 +96,7 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentence phrase.Phrase, complete bool) {
 	engine := a.host.Status()
 	doubt := record.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine), Live: a.liveCaveat(entities, engine)}
+	doubt.Held = record.AwaitsReview(entities, a.assurance(engine).Silences...)
 	var brief, unchecked, past bool
 	leftOut := 0
 	for _, entity := range entities {

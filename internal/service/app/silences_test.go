@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
@@ -368,5 +369,42 @@ func TestADoseFormFetchesAFreshListBeforeItWarns(t *testing.T) {
 		if got := w.bea.warningsOf(morphineDose); got != "" {
 			t.Errorf("just out of a pocket, the dose that is due draws: %s", got)
 		}
+	})
+}
+
+func TestAChangeThatAVanishedPhoneHasNotHeardOfEndsNoDoubt(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.fitRadio(&w.amal).setReach(false)
+		w.work(30 * time.Second)
+		w.do(func(srv *server.Server) {
+			must(0, errors.Join(srv.ChangeWard("amal", "B"), srv.ChangeRole("amal", roster.RoleReader)))
+		})
+		w.work(30 * time.Second)
+		w.wantEverywhere(drugs.DueUnknown)
+	})
+}
+
+func TestADoseThatAwaitsReviewKeepsItsChartInDoubtUntilItIsRejected(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.bea.write("P-9", "register", `"body":{"name":"Other","ward":"A"}`)
+		w.bea.write("P-9", "drug_order", `"body":{"drug":"morphine","every_h":4}`)
+		radio := w.fitRadio(&w.amal)
+		radio.setReach(false)
+		id := w.amal.write("P-1", "drug_dose", `"body":{"drug":"morphine"}`)
+		w.do(func(srv *server.Server) { must(0, srv.ChangeRole("amal", roster.RoleReader)) })
+		radio.setReach(true)
+		w.work(30 * time.Second)
+		chart := w.bea.wantDue(drugs.DueUnknown)
+		for _, said := range []string{english.Of(chart.Lacks), w.bea.warningsOf(morphineDose)} {
+			if !strings.Contains(said, "await review") {
+				t.Errorf("the app says %q", said)
+			}
+		}
+		if own, other := w.dueOnServer("P-1"), w.dueOnServer("P-9"); own != drugs.DueUnknown || other != drugs.DueYes {
+			t.Errorf("on the server, due is %q, and %q on another chart", own, other)
+		}
+		w.do(func(srv *server.Server) { must(0, srv.RejectEvents([]event.ID{id})) })
+		w.work(30 * time.Second)
+		w.wantEverywhere(drugs.DueYes)
 	})
 }

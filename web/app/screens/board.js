@@ -67,7 +67,7 @@ export function boardScreen(ward) {
         { class: "grid" },
         button(t("register.title"), () => open(registerForm(ward)), "primary"),
         button(t("register.unknown"), () => registerUnknown(ward)),
-        button(t("surge.intake"), () => open(intakeScreen(ward)), "quiet"),
+        button(t("surge.intake"), () => open(intakeScreen()), "quiet"),
         button(t("surge.overview"), () => open(overviewScreen()), "quiet"),
       ),
       section(t("board.to_sort"), toSort.slice(0, sortedAtATime)),

@@ -62,12 +62,12 @@ function furtherDetails(chart, { sex, age, complaint }) {
  * Finds out whether a wristband is already somebody's. A patient who is in care is triaged again, and keeps their place.
  * @param {string} wristband
  * @param {Body} details
- * @param {string} ward
  * @returns {Promise<{ key: string, registration?: Body, queued?: boolean, warning?: string, doubts?: string[] }>}
  */
-async function checkWristband(wristband, details, ward) {
+async function checkWristband(wristband, details) {
   if (!wristband) throw new Error(t("surge.needs_wristband"));
   if (wristband.length > longestWristband) throw new Error(t("surge.not_a_wristband"));
+  const { ward } = await call("status"); // it may have changed since the screen was opened
   const arrival = { admit: true, ward: ward || undefined };
   const { wearer: key, doubts } = await call("checkWristband", wristband);
   if (!key) return { key: wristband, registration: arrival, doubts };
@@ -79,10 +79,9 @@ async function checkWristband(wristband, details, ward) {
 
 /**
  * The form for one casualty.
- * @param {string} ward
  * @param {(key: string, category: string, scannerTypes: boolean, doubts: string[]) => void} done
  */
-function casualtyForm(ward, done) {
+function casualtyForm(done) {
   const messages = h("div", { role: "alert" });
   const label = text("wristband", t("register.wristband"), { autocapitalize: "characters" });
   const wristband = /** @type {HTMLInputElement} */ (label.querySelector("input"));
@@ -108,7 +107,7 @@ function casualtyForm(ward, done) {
    */
   async function attempt(category, warned) {
     const { wristband: typed = "", ...details } = read(form);
-    const { key, registration, queued, warning, doubts = [] } = await checkWristband(String(typed), details, ward);
+    const { key, registration, queued, warning, doubts = [] } = await checkWristband(String(typed), details);
     if (queued) delete details.theatre;
     if (warning && warning !== warned) {
       const onclick = (/** @type {Event} */ press) => deliberate(press) && submit(category, warning);
@@ -153,10 +152,9 @@ function casualtyForm(ward, done) {
 }
 
 /**
- * @param {string} ward
  * @returns {Screen}
  */
-export function intakeScreen(ward) {
+export function intakeScreen() {
   const [last, next] = [h("div", { role: "status" }), h("div")];
   /** @type {Parameters<typeof casualtyForm>[1]} */
   const done = (key, category, scannerTypes, doubts) => {
@@ -166,11 +164,11 @@ export function intakeScreen(ward) {
       button(label, () => open(chartScreen(key)), "row"),
       doubts.map((doubt) => h("p", { class: "lacks caution" }, doubt)),
     );
-    fill(next, casualtyForm(ward, done));
+    fill(next, casualtyForm(done));
     screen.unrecorded = undefined;
     if (scannerTypes && current() === screen) next.querySelector("input")?.focus();
   };
-  fill(next, casualtyForm(ward, done));
+  fill(next, casualtyForm(done));
   const print = button(t("surge.wristbands"), () => open(wristbandsScreen()), "quiet wide");
   /** @type {Screen} */
   const screen = { title: t("surge.intake"), focus: patient(""), draw: () => [next, last, print] };
