@@ -17,7 +17,7 @@ type Release struct {
 }
 
 // Releases lists those that are due. The function gives the positions, among some, that still need the phones which have them.
-// If reviewKeepsLeavers says so, not even a retiring holder is released from what is stored for review.
+// If reviewKeepsLeavers says so, a retiring holder is released from no more than any other.
 func (b *Books) Releases(unsafe func(event.Spans) event.Spans, reviewKeepsLeavers func() bool) (due []Release) {
 	if len(b.holders)+len(b.placed.lots) == 0 || b.now()-b.releasedAt < releaseEvery {
 		return nil
@@ -41,10 +41,16 @@ func (b *Books) Releases(unsafe func(event.Spans) event.Spans, reviewKeepsLeaver
 }
 
 // releasable leaves with a holder the writes that wait for review, such as the second of two rivals. Only this server has
-// those, and its replacement will want them again.
+// those, and its replacement will want them again. A leaver need not keep one that has been rejected.
 func (b *Books) releasable(h *holder, safe stretch.Ranges, leaving bool) stretch.Ranges {
 	if leaving {
-		return h.list.IDs.Intersect(safe.Union(b.forReview.Minus(b.placed.ids))).Minus(h.list.Rivals.Minus(h.rivalsSeen))
+		var rejected stretch.Ranges
+		for id := range h.list.IDs.Intersect(b.forReview.Minus(b.placed.ids)).All() {
+			if b.history.Roster.Rejected(id) {
+				rejected.Add(id)
+			}
+		}
+		return h.list.IDs.Intersect(safe.Union(rejected)).Minus(h.list.Rivals.Minus(h.rivalsSeen))
 	}
 	return h.list.IDs.Intersect(safe).Minus(h.list.Rivals)
 }

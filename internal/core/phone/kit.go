@@ -82,7 +82,7 @@ func (p *Phone) othersHaveAgreedTo(c *roster.KitChange) bool {
 	}
 	known := p.longKnown()
 	senior := func(m roster.Member) bool { return known.Records.Has(m.Record) }
-	return len(p.roster.Counted(c.Agreements, p.codeOf(c.Lineage), senior)) >= roster.AgreementsNeeded(known.Seniors)
+	return len(p.roster.CountedFor(c, p.codeOf(c.Lineage), senior)) >= roster.AgreementsNeeded(known.Seniors)
 }
 
 // A kitStance is what a phone has told its server of the kit.

@@ -36,8 +36,15 @@ func (s *Server) tendHolders() {
 	if s.wasWorking {
 		return
 	}
-	// No archive has what waits for review, and a phone erases nothing at a mission's close that the archive lacks.
-	reviewKeepsLeavers := func() bool { return s.roster.Closed() && len(s.rebuild.review.Waiting()) > 0 }
+	// A rejection that is not yet safe may die with this server. No archive has what waits for review, and a phone erases
+	// nothing at a mission's close that the archive lacks.
+	reviewKeepsLeavers := func() bool {
+		if s.roster.Closed() {
+			return len(s.rebuild.review.Waiting()) > 0
+		}
+		pending, _ := s.Unsettled()
+		return len(pending) > 0
+	}
 	for _, release := range s.writes.holders.Releases(s.awaitForHolders, reviewKeepsLeavers) {
 		s.send(release.To, &wire.DropCarried{IDs: release.IDs})
 	}

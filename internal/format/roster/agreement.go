@@ -40,12 +40,32 @@ func (r *Roster) CountPhones(test func(Member) bool) (n int) {
 	return n
 }
 
+func (r *Roster) noteRevoker(phone event.PhoneID, kit trust.Lineage) {
+	if r.revokers == nil {
+		r.revokers = map[event.PhoneID][]trust.Lineage{}
+	}
+	r.revokers[phone] = append(r.revokers[phone], kit)
+}
+
 // Counted is those of some agreements that are to a code, by senior phones that are not revoked. Each phone counts once.
-func (r *Roster) Counted(agreements []Agreement, code trust.KitCode, senior func(Member) bool) (counted []Agreement) {
+func (r *Roster) Counted(agreements []Agreement, code trust.KitCode, senior func(Member) bool) []Agreement {
+	return r.signedBy(agreements, code, func(m Member) bool { return !m.Revoked && senior(m) })
+}
+
+// CountedFor is Counted for a change that has been made. A phone that left only under the new kit was sound when it agreed.
+// That goes by whose server revoked it, since a thief can choose where his records stand in the roster.
+func (r *Roster) CountedFor(c *KitChange, code trust.KitCode, senior func(Member) bool) []Agreement {
+	otherKit := func(kit trust.Lineage) bool { return !kit.Extends(c.Lineage) }
+	return r.signedBy(c.Agreements, code, func(m Member) bool {
+		return senior(m) && (!m.Revoked || !slices.ContainsFunc(r.revokers[m.Phone], otherKit))
+	})
+}
+
+func (r *Roster) signedBy(agreements []Agreement, code trust.KitCode, counts func(Member) bool) (counted []Agreement) {
 	seen := map[event.PhoneID]bool{}
 	for _, a := range agreements {
 		m, listed := r.Member(a.Phone)
-		if !listed || m.Revoked || !senior(m) || seen[m.Phone] {
+		if !listed || !counts(m) || seen[m.Phone] {
 			continue
 		}
 		if m.Key.Signed(trust.ForKitAgreement, slices.Concat(r.site[:], code[:]), a.Signature) {

@@ -192,6 +192,7 @@ func (r *Roster) admit(m Member) {
 
 // revoke shuts out every line of a phone, and reports whether any was not so already.
 func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
+	r.noteRevoker(c.Revoke, r.logs[at.Term].kit)
 	for i := range r.members {
 		if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
 			m.Revoked = true

@@ -28,7 +28,7 @@ func (w *World) atRest() (kept allKept, err error) {
 
 // retired checks that no phone is still retiring. One that names missing entries rightly waits until the operator has
 // written those off, and one with shares of them for ever, since a late phone could make those enough. One with runs that
-// a revocation excludes waits until the operator has accepted their events.
+// a revocation excludes, or with copies that await review, waits until the operator has accepted their events.
 func (w *World) retired() error {
 	chief, err := w.operate()
 	if err != nil || w.noCustody && w.choosy || w.hasForgottenTerm(chief) {
@@ -43,7 +43,8 @@ func (w *World) retired() error {
 		if chief.committed().Status().State == server.Gaps {
 			w.writeOffGaps(line{})
 		}
-		if len(d.app.engine.RunStore().Withheld()) > 0 {
+		carries := func(e event.Event) bool { return d.app.engine.Carried().IDs().Has(e.ID) }
+		if len(d.app.engine.RunStore().Withheld()) > 0 || slices.ContainsFunc(chief.core.ForReview(), carries) {
 			w.acceptReview(line{})
 		}
 		return fmt.Errorf("%w: %s is still retiring", check.ErrWaited, d.name)
