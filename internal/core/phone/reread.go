@@ -22,6 +22,8 @@ type faults struct {
 	recovered   bool          // it may now give what it failed to, and the server has not been told
 	shareUnread bool          // a share could not be read when it was asked for
 	scrubs      int           // how many there have been in this boot, which picks what the next one checks
+	// lostSinceReport is set if a mirror has lost a run since it asked for a sync, which will therefore not make it complete.
+	lostSinceReport bool
 }
 
 // read gets a run. One that fails is set aside and no longer reported, so that the server makes another copy.
@@ -40,6 +42,21 @@ func (p *Phone) setAside(it runstore.Item, fault error) {
 		p.salvage(fault)
 		p.faults.recovered = true // so the server sends it again, and asks for any sound run that it was sent in place of
 		p.reportSoon()
+		if p.mirror != nil {
+			p.faults.lostSinceReport = true
+			p.state.AsOf = 0
+			p.schedule.after = 0
+		}
+	}
+}
+
+// setAsideVanished gives up the runs that a mirror's store has found damaged by itself, and dropped.
+func (p *Phone) setAsideVanished() {
+	if p.mirror == nil || len(p.store.Damage()) == 0 {
+		return
+	}
+	for _, it := range p.runStore.Vanished() {
+		p.setAside(it, store.ErrDamaged)
 	}
 }
 
@@ -62,6 +79,7 @@ func (p *Phone) reread(now clock.Now) {
 		return
 	}
 	p.faults.rereadAt = now.Mono
+	p.setAsideVanished()
 	readable := p.runStore.Readable(p.runStore.Suspended())
 	for _, it := range readable {
 		p.runStore.Reinstate(it)

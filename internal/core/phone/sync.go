@@ -93,6 +93,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	m.Sync = sync
 	if sync {
 		p.sharesMoved = false
+		p.faults.lostSinceReport = false
 		p.foreign.news = false
 	}
 	l.reportDue = false
@@ -132,11 +133,12 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	if p.savesData && p.runStore.Len() == p.schedule.runs && !m.Lean && m.Standing == p.state.Standing {
 		p.schedule.after = idleSyncPeriod
 	}
-	if m.More && p.sharesMoved || p.foreign.news {
+	p.setAsideVanished()
+	if m.More && p.sharesMoved || p.foreign.news || p.faults.lostSinceReport {
 		p.schedule.after = 0
 	}
 	p.keepCheckpoint(m.Checkpoint)
-	if !m.Lean {
+	if !m.Lean && !p.faults.lostSinceReport {
 		p.state.AsOf = m.AsOf
 		p.state.Standing = m.Standing
 	}

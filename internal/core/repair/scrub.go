@@ -51,11 +51,12 @@ func (r *Repairer) vanished(now time.Duration) (runstore.Item, bool) {
 	if now >= r.suspectUntil {
 		return runstore.Item{}, false
 	}
-	it, found := r.history.Runs.Vanished()
-	if found {
-		r.suspectUntil = now + dropsWithin // there may be more
+	gone := r.history.Runs.Vanished()
+	if len(gone) == 0 {
+		return runstore.Item{}, false
 	}
-	return it, found
+	r.suspectUntil = now + dropsWithin // there may be more
+	return gone[0], true
 }
 
 // FinishScrub discards the run if it was found damaged.

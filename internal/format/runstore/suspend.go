@@ -59,14 +59,14 @@ func (s *Store) supersede(added Item) {
 }
 
 // Vanished finds an item that is in use, and that the store has dropped because its own check found it damaged.
-func (s *Store) Vanished() (Item, bool) {
+func (s *Store) Vanished() (gone []Item) {
 	stored := s.store.List()
 	for _, it := range s.Items() {
 		if _, listed := stored[it.Key]; !listed {
-			return it, true
+			gone = append(gone, it)
 		}
 	}
-	return Item{}, false
+	return gone
 }
 
 // Damage is the store's report.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/format/run"
@@ -126,7 +127,7 @@ func OpenPile(st store.Store) *Pile {
 	p := &Pile{store: st, pages: map[pageLayer]*gathered{}}
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
 		var f pileKey
-		if len(key) < len(pilePrefix) || key[:len(pilePrefix)] != pilePrefix {
+		if !IsPileKey(key) {
 			continue
 		}
 		if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err != nil || !f.Span.Valid() {
@@ -545,3 +546,6 @@ func (p *Pile) Drop(page event.Span, needless func(Block) bool) {
 		}
 	}
 }
+
+// IsPileKey reports whether a store's key is that of a share in a pile.
+func IsPileKey(key string) bool { return strings.HasPrefix(key, pilePrefix) }

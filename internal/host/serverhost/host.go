@@ -132,6 +132,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
 	h.restarting, h.restart = context.WithCancelCause(context.Background())
 	var err error
+	cfg.Disk.Remember = usbcopy.Remember
 	h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk, checkKitByRoster)
 	if err != nil {
 		return nil, err

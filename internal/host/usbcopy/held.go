@@ -74,6 +74,7 @@ type heldCopier struct {
 	paced  *pacedStore
 	handed bool // the server has had the copy's own
 	count  int  // the server's, when the copy last had them all
+	faults int  // how much damage the copy had reported by then
 }
 
 // catchUp returns nil once the copy and the server have each other's.
@@ -88,8 +89,9 @@ func (c *heldCopier) catchUp(ctx context.Context) error {
 	var void map[event.Position]event.ID
 	var errVoids error
 	var count int
+	faults := len(c.volume.Damage())
 	err := c.cfg.Peek(ctx, func(s *server.Server) {
-		if count = s.HeldForReview().Count(); count != c.count {
+		if count = s.HeldForReview().Count(); count != c.count || faults != c.faults {
 			ids = s.HeldForReview().IDs()
 		}
 	})
@@ -101,7 +103,7 @@ func (c *heldCopier) catchUp(ctx context.Context) error {
 		err = c.copyOne(ctx, ids[i])
 	}
 	if err == nil {
-		c.count = count
+		c.count, c.faults = count, faults
 	}
 	return err
 }

@@ -172,6 +172,9 @@ func (k *Keeper) copy(ctx context.Context) error {
 	forReview := &heldCopier{Keeper: k, volume: v, paced: paced}
 	packed := k.cfg.Card == nil
 	for wake.After(ctx, lookEvery) && v.present() {
+		if err := v.disk.ReadFault(); err != nil {
+			return err
+		}
 		idle := k.review(ctx, mirror, forReview)
 		paced.relaxed.Store(idle)
 		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room

@@ -91,6 +91,7 @@ func open(dir string, site Site, options diskstore.Options) (*Volume, error) {
 		}
 	}
 	options.Whole = true // a stick with read errors is failing, and should be changed
+	options.Remember = Remember
 	disk, err := diskstore.Open(path, options)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,12 @@ func openFiles(path string, options diskstore.Options) (*diskstore.Store, error)
 	options.Revertible = cryptstore.Beneath(options.Revertible)
 	options.Vital = cryptstore.Beneath(options.Vital)
 	options.Spillable = cryptstore.Beneath(options.Spillable)
+	if picks := options.Remember; picks != nil {
+		options.Remember = func(key string, bytes int) bool {
+			outer, _ := cryptstore.OuterKey(key)
+			return picks(outer, bytes)
+		}
+	}
 	return diskstore.Open(path, options)
 }
 

@@ -55,7 +55,7 @@ func Open(inner store.Store, secret [32]byte, earlier ...[32]byte) (*Disk, error
 	}
 	var samples []string
 	for key := range inner.List() {
-		switch _, encrypted := outerKey(key); {
+		switch _, encrypted := OuterKey(key); {
 		case key == upgradingKey:
 			d.upgrading = true
 		case key == rekeyedKey:
@@ -92,7 +92,7 @@ func (d *Disk) fits(keys []string) bool {
 // HasEncrypted reports whether a Disk has put any record in a store.
 func HasEncrypted(inner store.Store) bool {
 	for key := range inner.List() {
-		if _, encrypted := outerKey(key); encrypted {
+		if _, encrypted := OuterKey(key); encrypted {
 			return true
 		}
 	}
@@ -107,8 +107,8 @@ func Beneath(picks func(key string) bool) func(key string) bool {
 	return func(key string) bool { return picks(strings.TrimPrefix(key, encryptedPrefix)) }
 }
 
-// outerKey is the key by which a Disk's user knows a record of the store beneath.
-func outerKey(inner string) (key string, encrypted bool) {
+// OuterKey is the key by which a Disk's user knows a record of the store beneath.
+func OuterKey(inner string) (key string, encrypted bool) {
 	if damaged, isRemains := store.RemainsOf(inner); isRemains {
 		key, encrypted = strings.CutPrefix(damaged, encryptedPrefix)
 		return store.RemainsKey(key), encrypted
@@ -176,7 +176,7 @@ func (d *Disk) List() map[string]int {
 	stored := d.inner.List()
 	list := make(map[string]int, len(stored))
 	for inner, length := range stored {
-		key, encrypted := outerKey(inner)
+		key, encrypted := OuterKey(inner)
 		if encrypted {
 			list[key] = max(0, length-added)
 		} else if _, hidden := list[key]; !hidden && inner != upgradingKey && inner != rekeyedKey {

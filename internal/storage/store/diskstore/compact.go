@@ -111,11 +111,15 @@ func (s *Store) matters(seg *segment, p piece) bool {
 }
 
 // bury deletes the keys whose records are proved damaged or gone, so that no older value takes their place.
-// It reads each once more, since the fault may have passed.
+// It reads each once more, since the fault may have passed. Those that are remembered are written again.
 func (s *Store) bury(seg *segment) error {
 	var records []record
 	for key, at := range s.index.places {
 		if at.segment != seg {
+			continue
+		}
+		if value, ok := s.recall(key); ok {
+			records = append(records, record{kindPut, key, value})
 			continue
 		}
 		switch value, err := s.read(key, at); {
@@ -128,8 +132,18 @@ func (s *Store) bury(seg *segment) error {
 			return err
 		}
 	}
-	_, err := s.write(records)
-	return err
+	return s.writeAll(records)
+}
+
+func (s *Store) writeAll(records []record) error {
+	for len(records) > 0 {
+		written, err := s.write(records)
+		if err != nil {
+			return err
+		}
+		records = records[written:]
+	}
+	return nil
 }
 
 // finish removes the segment, once the manifest no longer expects it.

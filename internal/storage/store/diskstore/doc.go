@@ -12,6 +12,7 @@
 //     to meet it.
 //  4. If damage destroys a key's newest record, header and all, the key is missing, because the manifest shows that an older
 //     value is not the last.
+//  5. With Options.Remember, every file is read again and again, and a remembered record that is damaged is written afresh.
 //
 // Damage can undo a delete, as a crash can. A folder that has also lost its manifest, or has lost only the end of its last
 // file, can give older values, and reports that. A card or stick that loses power during a write can spoil the records just

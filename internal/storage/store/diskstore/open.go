@@ -30,6 +30,10 @@ func Open(dir string, options Options) (*Store, error) {
 	if err := start(); err != nil {
 		return nil, errors.Join(err, s.release())
 	}
+	if options.Remember != nil && !options.ReadOnly {
+		s.remember(options.Remember)
+		s.patrolLater(patrolEvery, 0)
+	}
 	s.tidySoon()
 	s.scrubLater(scrubAfter, s.unchecked)
 	return s, nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -43,7 +42,7 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 		}
 		seg.size = int64(len(data))
 		if seg.size < synced[l] && !seg.unread {
-			s.report(seg, fmt.Sprintf("cut short, from %d bytes to %d", synced[l], seg.size))
+			s.report(seg, cutShort(synced[l], seg.size))
 			holed = holed || i < len(labels)-1
 		}
 		proven := int64(math.MaxInt64) // a segment is synced before the next is begun

@@ -54,6 +54,7 @@ type segment struct {
 	hasDead    bool           // some put in it has been deleted or replaced
 	purging    bool           // it is to be compacted for that reason, however little that frees
 	leaving    bool           // its file is about to be removed
+	readFault  error          // why the last scrub of it could not read it
 }
 
 // A span is the first and last segment that may hold a put of some key.
@@ -88,6 +89,7 @@ type index struct {
 	spillable   func(key string) bool // likewise
 	spilled     int64                 // the sound bytes of the file of spilled values
 	spilledSums map[string]uint32     // the checksum of each key's last value there
+	remembered  remembered
 }
 
 // apply takes note of a record that is durable at offset off of a segment.
@@ -105,6 +107,7 @@ func (x *index) apply(seg *segment, off int64, r record) {
 	if r.kind == kindPut {
 		at := place{seg, uint32(off), uint32(len(r.value)), since, crc32.Checksum(r.value, castagnoli)}
 		x.places[r.key] = at
+		x.remembered.offer(r.key, r.value)
 		x.count(seg, r.size())
 		x.notePut(r.key, at.sum, had && old.sum != at.sum)
 		return
@@ -122,6 +125,7 @@ func (x *index) forget(key string) {
 		old.segment.hasDead = true
 		x.count(old.segment, -recordSize(key, int(old.length)))
 		delete(x.places, key)
+		x.remembered.drop(key)
 	}
 }
 

@@ -32,6 +32,9 @@ type Options struct {
 	// SnapshotFrom, if it is set, is the size from which the store keeps a snapshot of its index. Open then reads only the
 	// end of the log, and checks the rest in the background. A store with vital keys keeps none.
 	SnapshotFrom int64
+	// Remember, if it is set, has an owner check its files over and over. It picks the keys whose values are also kept in
+	// memory, and written again if their records are damaged. It is told how many bytes are kept so far.
+	Remember func(key string, bytes int) bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
 	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.
@@ -88,6 +91,9 @@ func (s *Store) Get(key string) ([]byte, error) {
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			s.report(at.segment, store.DamagedRecord(key))
+		}
+		if value, ok := s.recall(key); ok {
+			return value, nil
 		}
 		return nil, err
 	}
