@@ -42,9 +42,10 @@ type link struct {
 	ponged   bool          // the server has answered a ping, so it has read what went before
 	news     wire.Ping     // the server's last, which says how the site stands
 
-	waiting    bool   // it has too many writes to send unasked, and waits for an AskOutbox
-	unanswered int    // how many writes have been sent and have no receipt yet
-	heldSent   string // on a mirror, the key of the last held event that has been sent
+	waiting    bool          // it has too many writes to send unasked, and waits for an AskOutbox
+	unanswered int           // how many writes have been sent and have no receipt yet
+	caveats    *wire.Caveats // the last that a mirror was sent
+	heldSent   string        // on a mirror, the key of the last held event that has been sent
 	transfers
 
 	ack          *wire.Ack // of the runs that have come since the last
@@ -342,6 +343,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetClock(now, m)
 	case *wire.Anchored:
 		p.onAnchored(m)
+	case *wire.SiteStanding:
+		return p.onSiteStanding(m)
 	case *wire.Synced:
 		p.onSynced(now, m)
 	case *wire.Chart:

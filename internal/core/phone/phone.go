@@ -113,6 +113,8 @@ type Phone struct {
 	begun       begun        // of earlier connections
 	sentTo      string       // where a spare last said that the leader is
 
+	siteStanding *wire.SiteStanding // a mirror's
+
 	agreed        *trust.KitCode // see KitAgreed
 	acquaintances *acquaintances // nil until the first note is made
 

@@ -28,7 +28,9 @@ func (s *Server) heardEnough() bool {
 
 // holdingBack reports whether entries are kept out of charts and exports because their place is not known yet. That
 // ends with the rebuild: the link that would place them may never come, and a record of care must not stay hidden.
-func (s *Server) holdingBack() bool { return len(s.ledger.Order().Unplaced) > 0 && s.rebuilding() }
+func (s *Server) holdingBack() bool {
+	return !s.cfg.Stopped && len(s.ledger.Order().Unplaced) > 0 && s.rebuilding()
+}
 
 // ChartWeigher returns a function that says how much memory a fold of the whole of a chart would need, so that a host can
 // find the room first. It may read the disk, and is safe on any goroutine.

@@ -120,6 +120,8 @@ type upkeepParts struct {
 	shares    *keeping.Shares
 	large     *keeping.Large
 	syncer    *syncs.Syncer
+
+	caveatsTold clients.Notes[*session, *wire.Caveats] // to each mirror
 }
 
 // readParts answer those who read charts.

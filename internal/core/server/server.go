@@ -63,6 +63,8 @@ type Config struct {
 	DiskBehind func() bool
 	// Release is the program's. Indexes that another release stored are made again.
 	Release string
+	// Stopped is set if the store is only being read. No more history can come, so none is held back to await it.
+	Stopped bool
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
 }

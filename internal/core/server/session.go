@@ -210,6 +210,7 @@ func (s *Server) resetSession(c *session) {
 	s.reads.chartRequests.Reset(c)
 	s.upkeep.shares.Reset(c)
 	s.upkeep.syncer.Reset(c)
+	s.upkeep.caveatsTold.Reset(c)
 	s.roll.Reset(c)
 	s.writes.replicator.Reset(c)
 	s.writes.receipts.Reset(c)

@@ -30,6 +30,9 @@ func (o syncHost) Standing() string { return string(o.s.stateNow()) }
 func (o syncHost) End(c *session, last *wire.Synced) {
 	s := o.s
 	s.upkeep.syncer.Ending(c, last.AsOf)
+	if c.Client.Mirror != nil {
+		s.tellMirror(c)
+	}
 	last.Checkpoint = s.checkpoints.Give(c.Client)
 	s.air.lanes.Add(c, delivery.Routine, delivery.Ready(last))
 	s.directory.publisher.Offer(c, s.now.Mono)

@@ -19,7 +19,7 @@ func shrink(m Message, fields []byte) []byte {
 		return fields
 	}
 	switch m.(type) {
-	case *Proof, *Roster, *Welcome, *Report, *Plan:
+	case *Proof, *Roster, *Welcome, *Report, *Plan, *SiteStanding:
 		if deflated := pack.Deflate(fields); len(deflated) < len(fields) {
 			return append([]byte{deflatedMark}, deflated...)
 		}

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/peer"
@@ -112,6 +114,7 @@ type Host struct {
 	restart    context.CancelCauseFunc
 	// serverRevoked is set before anything is sent that follows a server's revocation.
 	serverRevoked atomic.Bool
+	readingCopy   *semaphore.Weighted // see ReadCopy
 
 	mu      sync.Mutex
 	role    role
@@ -129,7 +132,7 @@ type role struct {
 
 // Open takes the folder and the port. Phones that come before Run has read the store are kept waiting.
 func Open(cfg Config) (*Host, error) {
-	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
+	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{}), readingCopy: semaphore.NewWeighted(1)}
 	h.restarting, h.restart = context.WithCancelCause(context.Background())
 	var err error
 	cfg.Disk.Remember = usbcopy.Remember

@@ -7,12 +7,14 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/storage/folder"
 )
 
 // A mirror is often at headquarters, beyond a link that is paid for by the byte. It never takes over, so it need not
@@ -50,27 +52,59 @@ func (h *Host) restWhileLinked() func(*phonehost.Host) {
 // A MirrorCopy is a mirror's records at one moment, with the leader's last word on them.
 type MirrorCopy struct {
 	*Stopped
-	State     server.State // empty if the mirror has not synced since it started
-	AsOf      time.Time
-	Connected bool // the leader answered just before the copy was read
+	Leaders   *wire.SiteStanding // nil if the mirror has never finished a sync
+	Connected bool               // the leader answered just before the copy was read
 }
 
-// ReadCopy brings a mirror up to date if it can, and reads what it then holds. The caller must close the result.
-func (h *Host) ReadCopy(ctx context.Context) (held MirrorCopy, _ error) {
+// ReadCopy brings a mirror up to date if it can, and has use read what it then holds.
+// A mirror never leads, so its readers take turns at its caches, and each decodes only what has come since the last.
+func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {
+	if err := h.readingCopy.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.readingCopy.Release(1)
 	current, err := h.awaitRole(ctx, func(r role) bool { return r.mirror != nil })
 	if err != nil {
-		return held, err
+		return err
 	}
+	var held MirrorCopy
 	current.mirror.SyncNow()
 	for began := time.Now(); !held.Connected && current.mirror.Status().Online && time.Since(began) < freshCopyWithin && wake.After(ctx, reviewEvery); {
 		current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Connected = p.Synced() })
 	}
-	status := current.mirror.Status()
-	held.State, held.AsOf = server.State(status.Standing), time.UnixMilli(status.AsOf)
+	current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Leaders, _ = p.SiteStanding() })
 	if err := current.mirror.Flush(ctx); err != nil {
-		return held, err
+		return err
 	}
-	ownKey := func(trust.Server) (unlock.Key, error) { return h.folder.Identity.UnlockKey(), nil }
-	held.Stopped, err = ReadStopped(h.Dir(), ownKey, h.cfg.Server.Care)
-	return held, err
+	f, err := folder.ReadServer(h.Dir(), func(trust.Server) (unlock.Key, error) { return h.folder.Identity.UnlockKey(), nil })
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	held.Stopped, err = decode(ctx, f, h.folder.FileCache, h.folder.Summaries, h.cfg.Server.Care)
+	if err != nil {
+		return err
+	}
+	return use(held)
+}
+
+// MayLackRevocations reports whether this server's disk may be too old to know of a token's revocation.
+// A mirror takes the word of its leader, once it has had that since it started.
+func (h *Host) MayLackRevocations(ctx context.Context) (bool, error) {
+	var may bool
+	if !h.cfg.Mirror {
+		err := h.Peek(ctx, func(s *server.Server) { may = s.MayLackRevocations() })
+		return may, err
+	}
+	current, err := h.awaitRole(ctx, func(r role) bool { return r.mirror != nil })
+	if err != nil {
+		return true, err
+	}
+	current.mirror.Do(func(p *phone.Phone, now clock.Now) {
+		standing, sinceStart := p.SiteStanding()
+		if may = !sinceStart || standing.MayLackRevocations; may {
+			p.Sync(now)
+		}
+	})
+	return may, nil
 }

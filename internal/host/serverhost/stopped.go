@@ -12,12 +12,14 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/diskstore"
 )
 
 // Stopped is a server's folder, read with no server running on it. It opens no term and changes no record.
 // It has heard no phone, so it never stands better than rebuilding.
 type Stopped struct {
-	folder *folder.Server
+	summaries store.FileCache
+	close     func() error
 
 	mu     sync.Mutex
 	server *server.Server
@@ -29,19 +31,30 @@ func ReadStopped(dir string, keys folder.KeySource, care census.Care) (*Stopped,
 	if err != nil {
 		return nil, err
 	}
-	now := clock.System()() // time stands still, so the wait before a new term never ends
-	cfg := server.Config{Identity: f.Identity.Server, Dealer: f.Identity.Dealer(), Care: care}
-	setDirectoryKeys(&cfg, f.Identity)
-	s, err := server.Open(f.Store, readOnlyFileCache{f.FileCache}, cfg, now)
+	pages := diskstore.NewOverlay(f.FileCache) // a spare's folder has no decoded page, and they would not all fit in memory
+	closeAll := func() error { return errors.Join(pages.Close(), f.Close()) }
+	s, err := decode(context.Background(), f, pages, readOnlyFileCache{f.Summaries}, care)
 	if err != nil {
-		return nil, errors.Join(err, f.Close())
+		return nil, errors.Join(err, closeAll())
 	}
-	for jobs := s.Drain(now).Jobs; len(jobs) > 0; jobs = s.Drain(now).Jobs {
+	s.close = closeAll
+	return s, nil
+}
+
+func decode(ctx context.Context, f *folder.Server, pages, summaries store.FileCache, care census.Care) (*Stopped, error) {
+	now := clock.System()() // time stands still, so the wait before a new term never ends
+	cfg := server.Config{Identity: f.Identity.Server, Dealer: f.Identity.Dealer(), Care: care, Stopped: true}
+	setDirectoryKeys(&cfg, f.Identity)
+	s, err := server.Open(f.Store, pages, cfg, now)
+	if err != nil {
+		return nil, err
+	}
+	for jobs := s.Drain(now).Jobs; len(jobs) > 0 && ctx.Err() == nil; jobs = s.Drain(now).Jobs {
 		for _, job := range jobs {
 			job()()
 		}
 	}
-	return &Stopped{folder: f, server: s}, nil
+	return &Stopped{summaries: summaries, close: f.Close, server: s}, ctx.Err()
 }
 
 // Do calls f with the server to itself. Nothing that f does is kept.
@@ -59,7 +72,7 @@ func (s *Stopped) Peek(ctx context.Context, f func(*server.Server)) error { retu
 func (*Stopped) Role() Role { return Role{Stopped: true} }
 
 // Close lets go of the folder's files.
-func (s *Stopped) Close() error { return s.folder.Close() }
+func (s *Stopped) Close() error { return s.close() }
 
 type readOnlyFileCache struct{ store.FileCache }
 

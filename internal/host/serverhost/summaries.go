@@ -6,5 +6,5 @@ import "lifeboat/internal/storage/store"
 // may be locked until then.
 func (h *Host) Summaries() store.FileCache { return h.folder.Summaries }
 
-// Summaries is Host.Summaries, for reading only.
-func (s *Stopped) Summaries() store.FileCache { return readOnlyFileCache{s.folder.Summaries} }
+// Summaries is as Host.Summaries.
+func (s *Stopped) Summaries() store.FileCache { return s.summaries }

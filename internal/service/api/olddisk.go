@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"lifeboat/internal/core/server"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/storage/token"
 )
@@ -35,9 +34,11 @@ func (a *api) mustAwaitPhone(r *http.Request, role token.Role, metPhone bool) bo
 // awaitPhone holds a request for a moment, and refuses it if no phone has come by then.
 func (a *api) awaitPhone(ctx context.Context) error {
 	var behind bool
-	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {
-		err := a.peek(ctx, func(s *server.Server) { behind = s.MayLackRevocations() })
-		return err == nil && !behind, err
+	err := poll(ctx, a.waits.whole, betweenReads, func() (_ bool, err error) {
+		ctx, cancel := context.WithTimeout(ctx, a.waits.server)
+		defer cancel()
+		behind, err = a.host.MayLackRevocations(ctx)
+		return err == nil && !behind, reply.With(http.StatusServiceUnavailable, err)
 	})
 	switch {
 	case err != nil:

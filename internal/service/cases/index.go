@@ -94,6 +94,18 @@ func (x *Index) CatchUp(ctx context.Context) {
 	}
 }
 
+// Save stores what readers have had folded, for an index that is not kept up.
+func (x *Index) Save() {
+	for _, f := range []*follower{x.board, x.blood, x.patients} {
+		if f.turn.TryAcquire(1) {
+			if f.dirty {
+				f.save()
+			}
+			f.turn.Release(1)
+		}
+	}
+}
+
 var errReaderWaits = errors.New("a reader is waiting")
 
 // stepUnasked takes a step that gives way to any reader, and reports whether to take another. It saves after the last.

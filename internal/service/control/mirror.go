@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // A Mirror is a backend whose role may be to copy another server.
 type Mirror interface {
-	ReadCopy(ctx context.Context) (serverhost.MirrorCopy, error)
+	ReadCopy(ctx context.Context, use func(serverhost.MirrorCopy) error) error
 }
 
 // AsMirror gives a backend as a Mirror, if it is running as one.
@@ -22,24 +23,41 @@ func AsMirror(backend Backend) (Mirror, bool) {
 }
 
 // ReportFromMirror counts a day from a mirror's own copy, so headquarters has the report even when the site is out of reach.
-// No phone reports to a mirror, so the standing is the one that the leader last gave, unless the copy lacks more.
-func ReportFromMirror(ctx context.Context, mirror Mirror, day string) (cases.Report, error) {
-	held, err := mirror.ReadCopy(ctx)
-	if err != nil {
-		return cases.Report{}, err
-	}
-	defer held.Close()
-	report, err := cases.NewIndex(held, held.Summaries, slog.New(slog.DiscardHandler)).Report(ctx, day, time.Time{})
-	standing := server.Standing{State: held.State, AsOf: held.AsOf, Missing: report.Standing.Missing, Unheard: []string{}, Except: []string{}}
-	if held.State == "" {
-		standing.State, standing.AsOf = server.CaughtUp, report.Standing.AsOf
-	}
-	if standing.Missing > 0 && !standing.Unsettled() {
-		standing.State = server.Gaps
+func ReportFromMirror(ctx context.Context, mirror Mirror, day string) (report cases.Report, err error) {
+	err = mirror.ReadCopy(ctx, func(held serverhost.MirrorCopy) error {
+		own, err := query(ctx, held, (*server.Server).Status)
+		if err != nil {
+			return err
+		}
+		index := cases.NewIndex(held, held.Summaries, slog.New(slog.DiscardHandler))
+		defer index.Save()
+		report, err = index.Report(ctx, day, time.Time{})
+		report.Standing = standingOfCopy(held, own)
+		return err
+	})
+	return report, err
+}
+
+// standingOfCopy is the one that the leader last gave, since no phone reports to a mirror. What the copy itself shows
+// can only make that worse.
+func standingOfCopy(held serverhost.MirrorCopy, own server.Status) server.Standing {
+	st := server.Standing{State: server.Rebuilding, Missing: own.Missing, Unheard: []string{}, Except: []string{}}
+	if told := held.Leaders; told == nil {
+		st.Except = append(st.Except, "this mirror has never finished copying the site")
+	} else {
+		st.State, st.Missing, st.AsOf, st.Stale = server.State(told.State), told.Missing, time.UnixMilli(told.AsOf).UTC(), told.Stale
+		st.Unheard, st.Except = append(st.Unheard, told.Caveats.Unheard...), append(st.Except, told.Caveats.Except...)
+		if lacked := max(told.Events-own.Events, own.Missing-told.Missing); lacked > 0 {
+			st.Missing += lacked
+			st.Except = append(st.Except, fmt.Sprintf("%d entries that this mirror's copy lacks", lacked))
+			if !st.Unsettled() {
+				st.State = server.Gaps
+			}
+		}
 	}
 	if !held.Connected {
-		standing.Except = append(standing.Except, "this mirror cannot reach the site, and lacks whatever has been written since it could")
+		st.Stale = true
+		st.Except = append(st.Except, "this mirror cannot reach the site, and lacks whatever has been written since it could")
 	}
-	report.Standing = standing
-	return report, err
+	return st
 }

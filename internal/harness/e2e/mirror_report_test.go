@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func (s *server) reportsStanding() gjson.Result {
+	out, _, _ := try("report", "--data", s.dir, "--format", "json", "--partial")
+	return gjson.Get(out, "standing")
+}
+
+func TestAMirrorGivesItsLeadersStandingEvenAfterTheSiteHasGone(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen", "lost")
+	write("safe", 1, phones...)
+	secret := strings.TrimSpace(run(t, "token", "--data", first.dir, "--name", "headquarters", "--role", "read"))
+	mirror := site.blank("mirror", anyPort, "--peer", first.url, "--mirror")
+	phones[3].kill()
+	first.stop()
+	first = site.serve("first", first.address())
+	awaitSame := func(state, naming string) {
+		first.await(state, 4)
+		eventually(t, "the mirror names the lost phone as the site does", func() bool {
+			const fields = "[state,missing,unheard,except]|@ugly"
+			there, here := mirror.reportsStanding(), first.reportsStanding()
+			return there.Get(fields).Raw == here.Get(fields).Raw && strings.Contains(there.Get(naming).Raw, "lost") &&
+				!there.Get("as_of").Time().After(here.Get("as_of").Time())
+		})
+	}
+	awaitSame("caught-up", "unheard")
+	run(t, "write-off", "phone", "--data", first.dir, "lost")
+	first.await("whole", 4)
+	phones[0].kill() // which holds the site's time back
+	awaitSame("whole", "except")
+	if status, answer := mirror.ask(secret, "report", ""); status != http.StatusOK {
+		t.Errorf("the site's token gets %d: %s", status, answer)
+	}
+	files, _ := os.ReadDir(filepath.Join(mirror.dir, "summaries"))
+	if !slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Type().IsRegular() }) {
+		t.Error("the mirror keeps nothing for its next report")
+	}
+
+	asOf := first.reportsStanding().Get("as_of").Time()
+	first.destroy()
+	mirror.stop()
+	mirror = site.blank("mirror", anyPort, "--peer", first.url, "--mirror")
+	got := mirror.reportsStanding()
+	if except := got.Get("except").Raw; got.Get("as_of").Time().After(asOf) || !got.Get("stale").Bool() || !strings.Contains(except, "lost") || !strings.Contains(except, "cannot reach") {
+		t.Errorf("the site was whole as of %v, and the mirror says %s", asOf, got.Raw)
+	}
+	if status, _ := mirror.ask(secret, "report", ""); status != http.StatusServiceUnavailable {
+		t.Errorf("a token that may have been revoked gets %d", status)
+	}
+}
