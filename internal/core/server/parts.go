@@ -77,6 +77,7 @@ type memberParts struct {
 	retirements acts.Retirements
 	found       acts.Found
 	endsDue     time.Duration // when lost ends are next looked for
+	unlockedDue time.Duration // and the writes that a rescue could not unlock
 }
 
 // airParts get messages to and from clients.

@@ -10,6 +10,7 @@ func (s *Server) tendRoster() {
 	s.rebuild.writers.Judge(s.doubt)
 	s.endWriteOffs()
 	s.recordLostEnds()
+	s.closeUnlockedGaps()
 	s.shareActs()
 	s.releaseLeavers()
 }

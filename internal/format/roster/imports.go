@@ -74,6 +74,11 @@ func (r *Roster) AfterFormerGaps() (positions event.Spans) {
 	return positions
 }
 
+// EndedWithGaps reports whether the last import of the former site that had some positions is among AfterFormerGaps.
+func (r *Roster) EndedWithGaps(former event.Spans) bool {
+	return slices.ContainsFunc(r.imports.ended, func(record Import) bool { return record.LastGap.Seq != 0 && record.sharesTermWith(former) })
+}
+
 // FormerExtent is the positions of former sites that the notes on imported entries should account for.
 func (r *Roster) FormerExtent() event.Spans { return r.imports.expected }
 

@@ -39,7 +39,7 @@ func (im *importer) recordEnd(ctx context.Context) error {
 	isNews := false
 	err := im.site.Do(ctx, func(s *server.Server) {
 		gaps := s.FormerGaps()
-		record.Found = record.Found.Union(unlockedSince(s)).Intersect(gaps)
+		record.Found = record.Found.Union(s.UnlockedSince()).Intersect(gaps)
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
 		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
@@ -64,19 +63,4 @@ func (in *lineFields) locked() (*roster.LockedWrites, error) {
 		return nil, errors.New(`"missing_writes" is not as a rescue writes it`)
 	}
 	return &roster.LockedWrites{IDs: ids, StandIns: in.Own[len(in.Own)-1].Term}, nil
-}
-
-// unlockedSince is the stand-in positions whose writes the site now has.
-func unlockedSince(s *server.Server) (found event.Spans) {
-	for _, locked := range s.Roster().LockedWrites() {
-		var here event.Spans
-		at := event.Position{Term: locked.StandIns}
-		for id := range locked.IDs.All() {
-			if at.Seq++; s.HasBody(id) {
-				here = here.Extend(at.Span())
-			}
-		}
-		found = found.Union(here)
-	}
-	return found
 }
