@@ -62,7 +62,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&o.dates, "dates", "", "day-first or month-first, for a list whose dates could be read either way")
 	flags.StringArrayVar(&o.answers, "answer", nil, "answer a question about a list, or say what a column means, as `ID=CHOICE`, such as column-3=ward")
 	flags.DurationVar(&o.wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
-	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
+	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, and a label the same bag's, as when staff began here before the import")
 	flags.BoolVar(&o.asNew, "as-new", false, "take this site's own records of lost pages, at new positions; the gap stays")
 	return cmd
 }

@@ -3,6 +3,8 @@ package clinic
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -10,10 +12,12 @@ import (
 
 // A Case is one patient, as a list of many patients needs them. It rests on no blood unit's chart.
 type Case struct {
-	// Summary has nothing about drugs, and its alerts have no texts.
+	// Summary has nothing about orders or doses, and its alerts have no texts.
 	Summary
 	Stays    []*stays.Stay
 	Timeline []*record.Record
+	// Namings are what each of the patient's wristbands was registered as.
+	Namings []identity.Naming
 }
 
 // Cases folds a key's patient, and everyone whose chart must be read with theirs. It also gives the chains that it read.
@@ -22,11 +26,18 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	namings := f.Namings()
 	for _, p := range f.people() {
-		if len(p.History) > 0 {
-			sum, _ := s.outline(p)
-			cases = append(cases, Case{Summary: sum, Stays: p.stays.Stays, Timeline: p.History})
+		if len(p.History) == 0 {
+			continue
 		}
+		c := Case{Stays: p.stays.Stays, Timeline: p.History}
+		c.Summary, _ = s.outline(p)
+		c.NoKnownAllergies = drugs.NoKnownAllergies(p.History) && c.mayLackAllergies()
+		for _, key := range p.Keys {
+			c.Namings = append(c.Namings, namings[record.KeyOf(key)])
+		}
+		cases = append(cases, c)
 	}
 	return cases, f.Chains, nil
 }

@@ -188,11 +188,16 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 		order event.ID
 		drug  string
 		given bool
+		state string // a FHIR report that halts an infusion need not be the last by its time
+	}
+	states := map[event.ID]string{}
+	for _, r := range record.History(p.Timeline).Of(record.KindDose) {
+		states[r.ID] = r.Unfinished()
 	}
 	last := map[course]drugs.Dose{}
 	for _, d := range p.Doses {
 		finished[d.ID] = true
-		c := course{order: d.Order, drug: d.Drug, given: d.Given}
+		c := course{order: d.Order, drug: d.Drug, given: d.Given, state: states[d.ID]}
 		if finished[d.Order] {
 			c.order = event.ID{}
 		}
@@ -202,6 +207,11 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 	}
 	for _, d := range last {
 		finished[d.ID] = false
+	}
+	for _, o := range openOrders(p) {
+		if o.Withheld != nil {
+			finished[o.Withheld.ID] = false
+		}
 	}
 	return finished
 }

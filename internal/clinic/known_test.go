@@ -47,23 +47,6 @@ func TestARedTagThatIsMergedIntoADischargedChartIsNotDroppedInSilence(t *testing
 	knownbug.Expect(t, "R37", p.InCare() || len(openKinds(p.Alerts)) > 0, "the patient is off the boards, with no alert")
 }
 
-func TestAnInfusionThatFHIRHaltsDoesNotRun(t *testing.T) {
-	const report = `{"resourceType":"MedicationAdministration","status":%q,` +
-		`"medicationCodeableConcept":{"text":"noradrenaline"},"request":{"reference":"MedicationRequest/%s"}}`
-	for _, status := range []string{"on-hold", "stopped"} {
-		t.Run(status, func(t *testing.T) {
-			s := clinictest.New()
-			s.Write(0, "P", "register", `{"admit":true}`)
-			order := s.Write(0, "P", "drug_order", `{"drug":"noradrenaline","rate":"5 ml/h"}`)
-			s.Write(0, "P", "drug_dose", report, "in-progress", order)
-			equal(t, "the rate at first", patient(t, s, "P").Orders[0].RunningRate, "5 ml/h")
-			s.Write(0, "P", "drug_dose", report, status, order)
-			p := patient(t, s, "P")
-			knownbug.Expect(t, "Z4", p.Orders[0].RunningSince == 0 || len(p.Alerts) > 0, "it still runs, with no alert")
-		})
-	}
-}
-
 func TestAFHIROrderThatIsSentAgainAsStoppedIsNotDue(t *testing.T) {
 	const request = `{"resourceType":"MedicationRequest","id":"rx1","status":%q,"intent":"order","medicationCodeableConcept":{"text":"enoxaparin"},` +
 		`"dosageInstruction":[{"timing":{"repeat":{"frequency":1,"period":1,"periodUnit":"d"}}}]}`

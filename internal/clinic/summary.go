@@ -103,6 +103,9 @@ func (sum *Summary) withholdGroup() {
 	sum.BloodGroup = ""
 }
 
+// mayLackAllergies is false if another's allergy may be the patient's, or if a denial may be another's.
+func (sum Summary) mayLackAllergies() bool { return len(sum.Allergies)+len(sum.Rivals) == 0 }
+
 // InWard reports whether a ward's board has the patient, while they are in care.
 func (sum Summary) InWard(ward string) bool {
 	return slices.ContainsFunc(sum.Wards(), func(own string) bool { return stays.SameWard(own, ward) })
@@ -177,7 +180,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum.Open = tasks.Fold(p.History, p.stays.InLast)
 	sum.Readings = earlywarning.Latest(p.scoredVitals())
 	sum.rescore(earlywarning.TableOf(s.Scores))
-	sum.NoKnownAllergies = sum.NoKnownAllergies && len(sum.Allergies)+len(sum.Rivals) == 0
+	sum.NoKnownAllergies = sum.NoKnownAllergies && sum.mayLackAllergies()
 	k := p.Knowledge
 	vitalsInDoubt(in, k, p.stays.Last().Records.Of(record.KindVitals))
 	detailsInDoubt(in, k, p)

@@ -2,6 +2,7 @@ package blood
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -77,8 +78,18 @@ func (u *Unit) DiscardWarnings() []phrase.Phrase {
 	return []phrase.Phrase{}
 }
 
-// Available reports whether the unit is in stock, with no reason not to give it.
-func (u *Unit) Available(now int64) bool { return u.Fate == FateInStock && len(u.Cautions(now)) == 0 }
+// Available reports whether the unit is in the cold store, with no reason not to give it.
+func (u *Unit) Available(now int64) bool { return u.Fate == FateInStock && now <= u.FitUntil() }
+
+// FitUntil is the last moment at which the unit has no cautions, or -1. A stored list goes by it as time passes.
+func (u *Unit) FitUntil() int64 {
+	for _, end := range slices.Sorted(slices.Values([]int64{-1, u.Expires, u.OutSince + transfuseWithin.Milliseconds()})) {
+		if len(u.Cautions(end+1)) > 0 {
+			return end
+		}
+	}
+	return math.MaxInt64
+}
 
 // used says that the unit was given or discarded, and is empty otherwise.
 func (u *Unit) used() phrase.Phrase {

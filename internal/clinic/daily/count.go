@@ -138,7 +138,7 @@ func (t *tally) addPatient(p *Patient) {
 		}
 	}
 	first := true
-	for _, f := range p.facts {
+	for _, f := range t.withoutRepeats(p.facts) {
 		if !t.has(f) {
 			continue
 		}
@@ -149,6 +149,29 @@ func (t *tally) addPatient(p *Patient) {
 			first = false
 		}
 	}
+}
+
+// withoutRepeats leaves one tick of an item in each stay, which is the earliest. A procedure instead counts for each operation
+// that ticks it, if any does.
+func (t *tally) withoutRepeats(facts []fact) (counted []fact) {
+	type item struct {
+		stay int
+		code string
+	}
+	performed := func(f fact) bool { return f.ofOperation && t.sourceOf(f.text) == Surgery }
+	chosen := map[item]int{}
+	for i, f := range facts {
+		j, met := chosen[item{f.stay, f.text}]
+		if f.source == tick && (!met || performed(f) || f.at < facts[j].at && !performed(facts[j])) {
+			chosen[item{f.stay, f.text}] = i
+		}
+	}
+	for i, f := range facts {
+		if f.source != tick || performed(f) || chosen[item{f.stay, f.text}] == i {
+			counted = append(counted, f)
+		}
+	}
+	return counted
 }
 
 func (t *tally) addFact(p *Patient, f fact, c Counted) {

@@ -60,6 +60,9 @@ type fact struct {
 	record event.ID
 	text   string   // a tick's code, or the reason for a doubt
 	with   []string // the codes that are ticked beside it
+	// stay numbers the patient's stay that the record is in, from 1. ofOperation says that a tick is on an operation's note.
+	stay        int
+	ofOperation bool
 }
 
 // countedKinds are the records that facts come from.
@@ -71,10 +74,17 @@ func Digest(c clinic.Case, cut bool) Patient {
 		Key: strings.Clone(c.Key), Name: strings.Clone(cmp.Or(c.Name, c.Alias)),
 		sex: identity.SexOf(c.Sex), age: strings.Clone(c.Age), born: strings.Clone(c.Born), doubted: map[doubtOf]bool{},
 	}
-	for _, stay := range c.Stays {
+	stayOf := map[event.ID]int{}
+	for i, stay := range c.Stays {
 		p.addStay(c, stay)
+		for _, r := range stay.Landmarks {
+			stayOf[r.ID] = i + 1
+		}
 	}
 	p.addOperations(c)
+	for i := range p.facts {
+		p.facts[i].stay = stayOf[p.facts[i].record]
+	}
 	for _, r := range c.Timeline {
 		if r.Missing && !r.Struck && slices.Contains(countedKinds, r.Kind) {
 			p.doubt(r, notArrived)

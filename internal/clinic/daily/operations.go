@@ -36,7 +36,7 @@ func (p *Patient) addOperations(c clinic.Case) {
 	for _, operation := range operations {
 		codes := slices.Compact(slices.Sorted(slices.Values(ticked[operation])))
 		for _, code := range codes {
-			p.add(operation, fact{source: tick, text: code, with: codes})
+			p.add(operation, fact{source: tick, text: code, with: codes, ofOperation: true})
 		}
 		if len(codes) == 0 {
 			p.doubt(operation, noProcedure)

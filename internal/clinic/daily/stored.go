@@ -14,19 +14,21 @@ type Stored struct {
 }
 
 type storedFact struct {
-	_         struct{} `cbor:",toarray"`
-	Source    Source
-	At, Until int64
-	Record    event.ID
-	Text      string
-	With      []string
+	_           struct{} `cbor:",toarray"`
+	Source      Source
+	At, Until   int64
+	Record      event.ID
+	Text        string
+	With        []string
+	Stay        int
+	OfOperation bool
 }
 
 // Stored gives the patient in a form that can be written.
 func (p *Patient) Stored() Stored {
 	s := Stored{Key: p.Key, Name: p.Name, Sex: p.sex, Age: p.age, Born: p.born}
 	for _, f := range p.facts {
-		s.Facts = append(s.Facts, storedFact{Source: f.source, At: f.at, Until: f.until, Record: f.record, Text: f.text, With: f.with})
+		s.Facts = append(s.Facts, storedFact{Source: f.source, At: f.at, Until: f.until, Record: f.record, Text: f.text, With: f.with, Stay: f.stay, OfOperation: f.ofOperation})
 	}
 	return s
 }
@@ -35,7 +37,7 @@ func (p *Patient) Stored() Stored {
 func (s *Stored) Patient() *Patient {
 	p := &Patient{Key: s.Key, Name: s.Name, sex: s.Sex, age: s.Age, born: s.Born}
 	for _, f := range s.Facts {
-		p.facts = append(p.facts, fact{source: f.Source, at: f.At, until: f.Until, record: f.Record, text: f.Text, with: f.With})
+		p.facts = append(p.facts, fact{source: f.Source, at: f.At, until: f.Until, record: f.Record, text: f.Text, with: f.With, stay: f.Stay, ofOperation: f.OfOperation})
 	}
 	return p
 }

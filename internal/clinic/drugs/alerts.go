@@ -117,7 +117,7 @@ func (l *List) raiseDisputedInfusions(in *record.Inbox) {
 		if o.stop != nil && last.Given {
 			contrary = append(contrary, o.stop)
 		}
-		contrary = slices.DeleteFunc(contrary, func(r *record.Record) bool { return !l.chart.Knowledge.Unaware(r, last.record) })
+		contrary = slices.DeleteFunc(contrary, func(r *record.Record) bool { return r == last.record || !l.chart.Knowledge.Unaware(r, last.record) })
 		if len(contrary) > 0 {
 			in.Raise(record.AlertDose, headline, append(contrary, last.record), l.chart.Describe)
 		}

@@ -48,12 +48,24 @@ type Choice struct {
 	Text phrase.Phrase `json:"text"`
 }
 
-// Brief sums up the list for a board.
-func (l *List) Brief() Brief {
+// NoKnownAllergies reports whether somebody asked and found none, and no record says or may say otherwise.
+func NoKnownAllergies(h record.History) (denied bool) {
+	for _, r := range h.Of(record.KindAllergy, record.KindRegister) {
+		for _, a := range Statements(r) {
+			if denied = a.IsDenial(); !denied {
+				return false
+			}
+		}
+	}
 	mayHideAllergy := func(r *record.Record) bool {
 		return r.Missing && (r.Kind == record.KindAllergy || r.Kind == record.KindRegister)
 	}
-	b := Brief{NoKnownAllergies: l.denied && len(l.allergies) == 0 && !slices.ContainsFunc(l.chart.History, mayHideAllergy)}
+	return denied && !slices.ContainsFunc(h, mayHideAllergy)
+}
+
+// Brief sums up the list for a board.
+func (l *List) Brief() Brief {
+	b := Brief{NoKnownAllergies: NoKnownAllergies(l.chart.History)}
 	for _, d := range l.dosesToSort() {
 		unfiled := UnfiledDose{Choice: Choice{d.ID, DescribeDose(d.record) + " " + l.chart.Site.Attribution(d.record)}}
 		for _, id := range d.CouldBe {

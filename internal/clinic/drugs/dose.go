@@ -34,14 +34,22 @@ type Dose struct {
 // ReadDose reads a dose's record, in Lifeboat's fields or as a FHIR MedicationAdministration.
 func ReadDose(r *record.Record) Dose {
 	d := Dose{ID: r.ID, Order: OrderOf(r), Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Given: Given(r)}
-	d.At = r.NoLaterThanStamp(r.At())
+	d.At = At(r)
 	if !d.Given {
 		d.Reason = r.Field("reason")
 	}
-	if GivenAhead(r) {
-		d.At = r.Written()
-	}
 	return d
+}
+
+// At is a record's time of care as the chart counts it. That of a dose or an order may not be the one that it states.
+func At(r *record.Record) int64 {
+	switch {
+	case GivenAhead(r):
+		return r.Written()
+	case r.Kind == record.KindDose || r.Kind == record.KindOrder && !r.Stops():
+		return r.NoLaterThanStamp(r.At())
+	}
+	return r.At()
 }
 
 // Given reports whether a dose was given, as it was unless it says otherwise.

@@ -41,6 +41,9 @@ func (l *List) fileDoses() {
 	}
 	for _, o := range l.orders {
 		o.lastUnnamed = lastUnnamed[o.drugKey]
+		if o.Shape == Infusion {
+			o.doses = withReportedChanges(o.doses)
+		}
 	}
 }
 

@@ -31,7 +31,6 @@ type List struct {
 	orders    []*order // in the order of their writing
 	doses     []*dose  // in the order of their giving
 	allergies []allergy
-	denied    bool                // a record says that the patient has no known allergy
 	byID      map[event.ID]*order // struck orders too, since a dose may name one
 	byDrug    map[string][]*order
 	given     map[string][]*dose  // by drug
@@ -96,9 +95,7 @@ func byWriting(a, b *record.Record) int {
 func (l *List) readAllergies() {
 	for _, r := range slices.SortedFunc(slices.Values(l.chart.History.Of(record.KindAllergy, record.KindRegister)), byWriting) {
 		for _, a := range Statements(r) {
-			if a.IsDenial() {
-				l.denied = true
-			} else {
+			if !a.IsDenial() {
 				l.allergies = append(l.allergies, allergy{a, r, l.table.name(a.Substance)})
 			}
 		}

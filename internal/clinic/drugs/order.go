@@ -123,7 +123,7 @@ func ReadOrder(r *record.Record) Prescription {
 	status := r.Field("status")
 	p := Prescription{
 		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r),
-		Time: r.NoLaterThanStamp(r.At()), StartsAt: r.NoLaterThanStamp(r.At()),
+		Time: At(r), StartsAt: At(r),
 		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
 		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",

@@ -23,6 +23,9 @@ const OutsideAuthor = "(outside)"
 // A Snapshot is the site at one moment. Its methods are safe on any goroutine, and may read the disk.
 type Snapshot struct {
 	*ledger.View
+	// Taken is the site's time at that moment.
+	Taken time.Time
+
 	standing   Standing
 	extent     event.Spans
 	known      event.Spans

@@ -10,6 +10,7 @@ import (
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
 	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.rebuild.review.Intruded())
+	snapshot.Taken = s.Time()
 	snapshot.GuideBy(s.guide(), s.directory.trove.Names())
 	snapshot.SignAs(s.cfg.Identity)
 	if dealers := s.cfg.Dealer.WithEarlier(); len(dealers) > 0 {

@@ -93,7 +93,7 @@ paths:
       summary: Every blood unit, once
       x-role: read
       parameters:
-        - { name: in_stock, in: query, allowEmptyValue: true, description: Only the units that can still be given., schema: { type: boolean } }
+        - { name: in_stock, in: query, allowEmptyValue: true, description: "Only the units that can be given now, with no caution.", schema: { type: boolean } }
         - { name: donation, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/partial"
       responses:

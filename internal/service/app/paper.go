@@ -51,7 +51,7 @@ func (a *App) paper(key string) Paper {
 	dated := func(records ...*record.Record) []Dated {
 		lines := []Dated{}
 		for _, r := range site.Describe(records) {
-			lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
+			lines = append(lines, Dated{At: drugs.At(r), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
 		}
 		return lines
 	}
@@ -81,7 +81,7 @@ func (a *App) paper(key string) Paper {
 			continue
 		}
 		last := given.Doses[len(given.Doses)-1]
-		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
+		course := Course{Doses: len(given.Doses), First: drugs.At(given.Doses[0]), Last: dated(last)[0]}
 		if drugs.DrugOf(last) == "" && given.Drug != "" {
 			course.Last.Text += " " + phrase.Bracketed(given.Drug)
 		}

@@ -43,6 +43,8 @@ type Row struct {
 	Wards  []string
 	// Edition is a random number that changes whenever the row's chart may have.
 	Edition uint64
+	// FitUntil is a unit's. See blood.Unit.FitUntil.
+	FitUntil int64
 }
 
 // A List is the board, or some units of blood, at one moment.
@@ -60,15 +62,15 @@ type List struct {
 // Board calls use with the patients in a ward, or in any if it is empty, most urgent first. It waits for every chart to be
 // read, unless it is given a deadline. If use returns an error of Each's or of the standings', it may be called again.
 func (x *Index) Board(ctx context.Context, ward string, deadline time.Time, use func(List) error) error {
-	inWard := func(row *Row) bool {
+	inWard := func(row *Row, _ time.Time) bool {
 		return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return stays.SameWard(own, ward) })
 	}
 	return x.board.list(ctx, boardPrefix, inWard, deadline, use)
 }
 
-// Blood is Board for the units of blood, or for only those in stock, in order of key.
+// Blood is Board for the units of blood, or for only those that can be given, in order of key.
 func (x *Index) Blood(ctx context.Context, onlyInStock bool, deadline time.Time, use func(List) error) error {
-	return x.blood.list(ctx, bloodPrefix(onlyInStock), func(*Row) bool { return true }, deadline, use)
+	return x.blood.list(ctx, bloodPrefix(onlyInStock), wantedBlood(onlyInStock), deadline, use)
 }
 
 // Donation is Blood for the units of one donation. It folds them afresh, so a recall never waits for other charts.
@@ -77,10 +79,18 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 	if err != nil {
 		return err
 	}
-	site, read := now.siteFor(bloodRows)
-	stored, _, err := foldBlood(site, read, event.Entity{Type: record.UnitType, Key: number})
+	labels, err := labelsOf(now.View, number)
 	if err != nil {
 		return err
+	}
+	stored := items{}
+	for _, label := range labels {
+		site, read := now.siteFor(bloodRows)
+		rows, _, err := foldBlood(site, read, event.Entity{Type: record.UnitType, Key: label})
+		if err != nil {
+			return err
+		}
+		maps.Copy(stored, rows)
 	}
 	return use(List{Standing: now.Standing(), Standings: now.standings, Each: func(visit func(*Row) error) error {
 		for _, key := range slices.Sorted(maps.Keys(stored)) {
@@ -91,12 +101,19 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 			if err := decode(stored[key], &row); err != nil {
 				return err
 			}
+			if !wantedBlood(onlyInStock)(&row, now.Now) {
+				continue
+			}
 			if err := visit(&row); err != nil {
 				return err
 			}
 		}
 		return nil
 	}})
+}
+
+func wantedBlood(onlyInStock bool) func(*Row, time.Time) bool {
+	return func(row *Row, now time.Time) bool { return !onlyInStock || now.UnixMilli() <= row.FitUntil }
 }
 
 func bloodPrefix(onlyInStock bool) string {
@@ -106,13 +123,13 @@ func bloodPrefix(onlyInStock bool) string {
 	return unitPrefix
 }
 
-func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row) bool, deadline time.Time, use func(List) error) error {
+func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row, time.Time) bool, deadline time.Time, use func(List) error) error {
 	return f.read(ctx, patience{until: deadline, willDo: !deadline.IsZero()}, func(r *reading) error {
 		list := List{Standing: r.Standing(), Standings: r.standings, Unread: r.progress.Of - r.progress.Read}
 		list.RowsStale = list.Unread > 0 && !f.bedside // a bedside row is urgent once it is due
 		list.Each = func(visit func(*Row) error) error {
 			return scan(r.stored, prefix, func(_ string, row *Row) error {
-				if !wanted(row) {
+				if !wanted(row, r.Now) {
 					return nil
 				}
 				return visit(row)
@@ -122,10 +139,11 @@ func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row) bo
 	})
 }
 
-func encodeRow[State any](state *State, chains []event.Entity, wards []string) ([]byte, error) {
+func encodeRow[State any](state *State, row Row) ([]byte, error) {
 	english.Fill(state)
 	text, err := json.Marshal(state)
-	return pack.Encode(Row{JSON: text, Chains: chains, Wards: wards, Edition: rand.Uint64()}), err
+	row.JSON, row.Edition = text, rand.Uint64()
+	return pack.Encode(row), err
 }
 
 func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (items, []event.Entity, error) {
@@ -145,7 +163,7 @@ func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (
 	rows := items{}
 	for _, sum := range inCare {
 		rank := string(rune('9' - sum.Urgency()))
-		if rows[boardPrefix+rank+sum.Key], err = encodeRow(&sum, slices.Concat(chains, bags), sum.Wards()); err != nil {
+		if rows[boardPrefix+rank+sum.Key], err = encodeRow(&sum, Row{Chains: slices.Concat(chains, bags), Wards: sum.Wards()}); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -168,7 +186,7 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 			continue
 		}
 		unit.Timeline = nil
-		row, err := encodeRow(unit, chains, nil)
+		row, err := encodeRow(unit, Row{Chains: chains, FitUntil: unit.FitUntil()})
 		if err != nil {
 			return nil, nil, err
 		}

@@ -23,7 +23,8 @@ func (to items) addPeriod(chains []event.Entity, charts []clinic.Case, omitted b
 	var first, last int64 = math.MaxInt64, math.MinInt64
 	for _, c := range charts {
 		for _, r := range c.Timeline {
-			first, last = min(first, r.Began()), max(last, r.Began())
+			at := timeOf(r)
+			first, last = min(first, at), max(last, at)
 		}
 	}
 	if omitted {

@@ -169,15 +169,23 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 		return Answer{}, err
 	}
 	base, read := WithKin(view.Site(nil), view.Charts, view.Kin)
-	site, _ := base.Within(read, clinic.Need{})
-	units, err := site.Blood().Donation(q.Donation)
+	labels, err := labelsOf(view, q.Donation)
 	if err != nil {
 		return Answer{}, err
 	}
 	answer := newAnswer(view)
 	listed := map[event.ID]bool{} // a bag is given under each of its labels
-	for _, unit := range units {
-		for _, r := range f.matches(site, unit.Timeline) {
+	for _, label := range labels {
+		site, _ := base.Within(read, clinic.Need{})
+		bags, err := site.Blood().Bags(label)
+		if err != nil {
+			return answer, err
+		}
+		var timeline []*record.Record
+		for _, bag := range bags {
+			timeline = append(timeline, bag.Timeline...)
+		}
+		for _, r := range f.matches(site, timeline) {
 			if listed[r.ID] {
 				continue
 			}
@@ -190,6 +198,26 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 		}
 	}
 	return answer, nil
+}
+
+// labelsOf gives a label from which to fold each bag of a donation. One will do for an ISBT 128 number, but each product under
+// a site's own number has a chart apart.
+func labelsOf(view View, asked string) ([]string, error) {
+	labels := []string{asked}
+	if !blood.IsLocal(asked) {
+		return labels, nil
+	}
+	number, met := blood.LocalDonation(asked), map[string]bool{blood.DonationOf(asked): true}
+	for entity, err := range view.Entities() {
+		if err != nil {
+			return nil, err
+		}
+		if record.TypeOf(entity) == record.UnitType && !met[blood.DonationOf(entity.Key)] && blood.IsProductOf(entity.Key, number) {
+			met[blood.DonationOf(entity.Key)] = true
+			labels = append(labels, entity.Key)
+		}
+	}
+	return labels, nil
 }
 
 // recipient is the patient whose chart has a unit's record now, after any merges and splits, or nobody.

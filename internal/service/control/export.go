@@ -89,7 +89,7 @@ func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Sn
 	return format.Write(w, snapshot, export.Standing{
 		Gaps:  export.GapsOf(snapshot.Gaps()),
 		State: string(standing.State), Complete: standing.State == server.Whole && len(standing.Except) == 0,
-		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(),
+		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(), At: snapshot.Taken.UnixMilli(),
 	})
 }
 

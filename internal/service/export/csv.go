@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
@@ -52,7 +53,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
 			inert(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), string(e.Body), label,
-			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
+			instant(drugs.At(r)), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
 		)
 	}

@@ -31,6 +31,7 @@ type Standing struct {
 	Detail      string // the same, in a sentence
 	Fingerprint string
 	Gaps        Gaps
+	At          int64 // the site's time, in Unix milliseconds
 }
 
 // A Format is one way to write a history.

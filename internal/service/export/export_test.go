@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -20,7 +21,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the files in testdata")
 
-var gaps = export.Standing{State: "gaps", Detail: "3 events are missing.", Fingerprint: "00ff"}
+var gaps = export.Standing{State: "gaps", Detail: "3 events are missing.", Fingerprint: "00ff", At: time.Now().UnixMilli()}
 
 // story has every mapped kind, and bodies that are awkward for each format.
 func story() *clinictest.Story {

@@ -2,7 +2,6 @@ package export
 
 import (
 	"io"
-	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -24,7 +23,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	if _, err := w.Write(encode(nil, sure, outcome(standing))); err != nil {
 		return err
 	}
-	entities := entityMapper{now: time.Now().UnixMilli(), written: map[event.Entity]bool{}}
+	entities := entityMapper{now: standing.At, written: map[event.Entity]bool{}}
 	charts := newGuide(src, nil, entities.fold)
 	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
 		heads, err := charts.prepare(entries)

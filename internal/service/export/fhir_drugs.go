@@ -14,12 +14,17 @@ func isOrder(r *record.Record) bool {
 }
 
 // orderStatus is a MedicationRequest's. One that is left active tells another system to give the drug.
-func orderStatus(o drugs.Order) string {
+func orderStatus(o drugs.Order, now int64) string {
 	switch {
 	case o.Stopped:
 		return "stopped"
 	case o.Completed:
 		return "completed"
+	case o.EndsAt != 0 && o.EndsAt <= now && o.RunningSince == 0:
+		if o.DueState == drugs.DueNo && !o.OnHold && o.Withheld == nil {
+			return "completed"
+		}
+		return "stopped" // with a dose left ungiven
 	case o.OnHold || o.Withheld != nil && (o.Shape == drugs.Once || o.Shape == drugs.Infusion): // it is not due, but may yet be given
 		return "on-hold"
 	case o.UnknownWhy == drugs.WhyUnfiled || o.DosesUnknown && o.Shape == drugs.Once:
@@ -68,7 +73,7 @@ func dose(r *record.Record, chart *notes) object {
 	return resource("MedicationAdministration", r.ID.String(), object{
 		status(r, standing), chart.subject(r), note(r), medication(r),
 		{"statusReason", list{concept(reason)}},
-		{"effectiveDateTime", instant(r.At())},
+		{"effectiveDateTime", instant(drugs.At(r))},
 		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
 		{"request", when(known, object{{"reference", "MedicationRequest/" + order.String()}})},
 		{"dosage", dosage(r)},

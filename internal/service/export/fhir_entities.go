@@ -18,7 +18,7 @@ import (
 
 // An entityMapper describes each patient and their stay, and each blood unit, once.
 type entityMapper struct {
-	now     int64 // by which a unit has expired, or not
+	now     int64 // by which a unit has expired, or an order has ended
 	written map[event.Entity]bool
 }
 
@@ -29,7 +29,7 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 	}
 	n := &notes{Amendments: folded.Amendments, countsFor: folded.CountsFor, orders: make(map[event.ID]string, len(folded.Orders)), ends: map[event.ID]int64{}}
 	for _, o := range folded.Orders {
-		n.orders[o.ID] = orderStatus(o)
+		n.orders[o.ID] = orderStatus(o, m.now)
 		if folded.MayHaveLapsed[o.ID] {
 			n.orders[o.ID] = "unknown"
 		}
@@ -113,7 +113,7 @@ func isDate(text string) bool {
 // encounters gives one for each stay. The first has the patient's own id, and the last says how they are now.
 func encounters(p clinic.Summary, each []*stays.Stay) (all []object) {
 	if len(each) == 0 {
-		return []object{encounter(keyID(p.Key), p, nil)}
+		return []object{encounter(keyID(p.Key), p, stayStatus(p), nil)}
 	}
 	for i, stay := range each {
 		id := keyID(p.Key)
@@ -125,10 +125,18 @@ func encounters(p clinic.Summary, each []*stays.Stay) (all []object) {
 			then = clinic.Summary{Key: p.Key, Discharged: stays.OutcomeOf(stay.Discharge)}
 			then.Complaint = stay.Arrival.Field("complaint")
 		}
-		all = append(all, encounter(id, then, stayPeriod(stay, then.Discharged != "")))
+		status := stayStatus(then)
+		if status == "finished" && (stay.Unconfirmed && then.InCare() || mayBeAnother(then)) { // the boards still have the patient
+			status, then.Discharged = "unknown", ""
+		}
+		doubt := when(stay.Unconfirmed, object{{"url", ownSystem + "unconfirmed"}, {"valueBoolean", true}})
+		all = append(all, append(encounter(id, then, status, stayPeriod(stay, then.Discharged != "")), member{"extension", list{doubt}}))
 	}
 	return all
 }
+
+// mayBeAnother reports whether whoever left may be only one of those who wear the wristband.
+func mayBeAnother(p clinic.Summary) bool { return len(p.Rivals) > 0 && p.InCare() }
 
 // stayPeriod never ends before it starts, which FHIR forbids and a wrong clock could cause.
 func stayPeriod(stay *stays.Stay, over bool) object {
@@ -139,16 +147,19 @@ func stayPeriod(stay *stays.Stay, over bool) object {
 	return object{{"start", instant(start)}, {"end", instant(max(start, stay.Discharge.At()))}}
 }
 
-func encounter(id string, p clinic.Summary, period object) object {
-	status := "in-progress"
+func stayStatus(p clinic.Summary) string {
 	switch {
 	case p.MergedInto != "":
-		status = "entered-in-error" // the stay is the surviving patient's, and must count once
+		return "entered-in-error" // the stay is the surviving patient's, and must count once
 	case p.Withdrawn:
-		status = "entered-in-error"
+		return "entered-in-error"
 	case p.Discharged != "":
-		status = "finished"
+		return "finished"
 	}
+	return "in-progress"
+}
+
+func encounter(id string, p clinic.Summary, status string, period object) object {
 	return resource("Encounter", id, object{
 		{"status", status},
 		{"class", coding(hl7+"v3-ActCode", "IMP", "")},

@@ -114,6 +114,9 @@ func patientCells(c clinic.Case, standing string) []string {
 			allergies = append(allergies, allergy.Substance)
 		}
 	}
+	if c.NoKnownAllergies {
+		allergies = []string{"none known"}
+	}
 	for _, stay := range c.Stays {
 		for _, r := range stay.Landmarks {
 			if isOperation(r) && !r.NotDone() && clinic.ProcedureOf(r) != "" {

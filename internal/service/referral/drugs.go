@@ -63,6 +63,11 @@ func (g *gatherer) addDoses(table *drugs.Table) {
 			named := drugs.DrugOf(cmp.Or(other.Referred(), other))
 			return named != "" && !table.SameDrug(named, drug)
 		}))
+		if halt, saw := o.Withheld, line.Saw; d.Given && halt != nil && halt.ID == d.ID { // one FHIR resource tells of both
+			body["given"], body["reason"] = false, halt.Reason
+			line = g.addCurrent(r, "/halt", record.KindDose, max(halt.At, d.At+1), body)
+			line.Course, line.Saw = g.id.abroad(course), saw
+		}
 	}
 }
 

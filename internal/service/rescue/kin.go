@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/restricted"
@@ -30,7 +32,9 @@ type Survey struct {
 	// Wristbands are by clinic.KeyOf. They go under the name that 0.5.0 has for another form, so that a server or a
 	// command of that release refuses the survey, where it would otherwise see no patients to check.
 	Wristbands map[string]*Wristband `json:"Patients"`
-	// SamePatients is the operator's word that a wristband which both sites use is one person's.
+	// Bags are the same for the blood that its site labelled itself.
+	Bags map[string]*Wristband `json:",omitempty"`
+	// SamePatients is the operator's word that a wristband which both sites use is one person's, and a label one bag's.
 	SamePatients bool
 	Positions    event.Spans // of the events that are not for review
 	// Extent is every position that the export's site is known to have stamped. Inherited is the same for the sites that
@@ -42,11 +46,16 @@ type Survey struct {
 	AsNew bool
 }
 
-// A Wristband is what an export has under one, in any spelling.
+// A Wristband is what an export has under one, or under a bag's label, in any spelling.
 type Wristband struct {
 	Key     string // as it is first written
 	First   event.ID
 	Origins []Origin
+	// Keyed are the writes of a list or a program that the chart begins with. Their ids come from their text, and so may be
+	// the same at any site. Began is then the time of the first, and ByPhone the first write that a phone made.
+	Keyed   []event.ID `json:",omitempty"`
+	Began   int64      `json:",omitempty"`
+	ByPhone event.ID   `json:",omitzero"`
 }
 
 // An Origin is a phone that wrote a line, and the term that the export has it in. Either can show which site it is of.
@@ -57,7 +66,7 @@ type Origin struct {
 
 // SurveyOf checks every line of an export.
 func SurveyOf(export io.Reader) (Survey, error) {
-	survey := Survey{Wristbands: map[string]*Wristband{}}
+	survey := Survey{Wristbands: map[string]*Wristband{}, Bags: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
 	var positions []event.Span
 	reached := map[event.Term]uint32{}
@@ -84,8 +93,8 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			survey.Wards = append(survey.Wards, roster.Assignment{Line: line.ID.Phone, Ward: line.Ward})
 		}
 		for _, entity := range line.Entities {
-			if record.TypeOf(entity) == record.PatientType {
-				survey.add(entity.Key, line)
+			if name, local := localName(entity); local {
+				survey.add(name, entity.Key, line)
 			}
 		}
 	}
@@ -118,18 +127,39 @@ func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
 	}
 }
 
-func (s *Survey) add(key string, line Line) {
-	band := s.Wristbands[record.KeyOf(key)]
+// localName gives the name by which a wristband or a bag's label is compared, and whether each site makes up its own.
+func localName(entity event.Entity) (name event.Entity, local bool) {
+	name = event.Entity{Type: record.TypeOf(entity), Key: record.KeyOf(entity.Key)}
+	return name, name.Type == record.PatientType || name.Type == record.UnitType && blood.IsLocal(entity.Key)
+}
+
+func (s *Survey) bandsOf(entityType string) map[string]*Wristband {
+	if entityType == record.UnitType {
+		return s.Bags
+	}
+	return s.Wristbands
+}
+
+func (s *Survey) add(name event.Entity, key string, line Line) {
+	const mostKeyed = 4 // a list's row has two
+	band := s.bandsOf(name.Type)[name.Key]
 	if band == nil {
 		band = &Wristband{Key: key, First: line.ID}
-		s.Wristbands[record.KeyOf(key)] = band
+		s.bandsOf(name.Type)[name.Key] = band
+	}
+	switch {
+	case band.First.Phone != 0 || band.ByPhone.Phone != 0:
+	case line.ID.Phone != 0:
+		band.ByPhone = line.ID
+	case len(band.Keyed) < mostKeyed:
+		band.Keyed, band.Began = append(band.Keyed, line.ID), cmp.Or(band.Began, line.Time)
 	}
 	if origin := (Origin{Phone: line.ID.Phone, Term: line.Position.Term}); !slices.Contains(band.Origins, origin) {
 		band.Origins = append(band.Origins, origin)
 	}
 }
 
-// checkPatients refuses an export that would make two people one. Every site numbers its own wristbands, and an export
+// checkPatients refuses an export that would make two people one, or two bags. Every site numbers its own wristbands, and an export
 // may have the records of several. So the same wristband means the same person only if its chart began with a record
 // that is here, or if each of its lines is of this site, or of the site that this one was moved from, and the chart here is
 // not a third site's.
@@ -137,7 +167,7 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	if survey.SamePatients {
 		return nil
 	}
-	var foreign []*Wristband
+	var foreign []foreignBand
 	var snapshot *server.Snapshot
 	var known origins
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
@@ -159,8 +189,11 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 			return errors.New("nothing was imported: wait for the rebuild to end, so that this site's own patients are known")
 		}
 	}
-	here, err := spellingsOfWristbands(snapshot)
+	here, err := spellingsOfNames(snapshot)
 	if err != nil {
+		return err
+	}
+	if foreign, err = withoutImported(snapshot, foreign, here); err != nil || len(foreign) == 0 {
 		return err
 	}
 	former, err := known.formerPhones(snapshot)
@@ -169,11 +202,11 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	}
 	// A write through the API has no phone, so it is of the former site only if all of the export is.
 	former[0] = len(survey.Authors) > 0 && !slices.ContainsFunc(survey.Authors, func(phone event.PhoneID) bool { return !former[phone] })
-	var doubtful []*Wristband
+	var doubtful []foreignBand
 	for _, band := range foreign {
 		doubted := slices.ContainsFunc(band.Origins, func(o Origin) bool { return !former[o.Phone] })
 		if !doubted {
-			if doubted, err = known.ofAThirdSite(snapshot, here[record.KeyOf(band.Key)], former); err != nil {
+			if doubted, err = known.ofAThirdSite(snapshot, here[band.name], former); err != nil {
 				return err
 			}
 		}
@@ -184,29 +217,75 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	return refuseShared(doubtful, here, snapshot.Standing())
 }
 
-func spellingsOfWristbands(snapshot *server.Snapshot) (map[string][]event.Entity, error) {
-	spellings := map[string][]event.Entity{}
+func spellingsOfNames(snapshot *server.Snapshot) (map[event.Entity][]event.Entity, error) {
+	spellings := map[event.Entity][]event.Entity{}
 	for entity, err := range snapshot.Entities() {
 		if err != nil {
 			return nil, err
 		}
-		if record.TypeOf(entity) == record.PatientType {
-			key := record.KeyOf(entity.Key)
-			spellings[key] = append(spellings[key], entity)
+		if name, local := localName(entity); local {
+			spellings[name] = append(spellings[name], entity)
 		}
 	}
 	return spellings, nil
 }
 
-// foreignBands is the export's wristbands that have a line of another site, unless an earlier import began their charts.
-func foreignBands(s *server.Server, survey Survey, own map[event.PhoneID]bool) (foreign []*Wristband) {
+// A foreignBand is a wristband or a label of the export that has a line of another site.
+type foreignBand struct {
+	*Wristband
+	name  event.Entity
+	taken []event.ID // those of its Keyed that a record here has
+}
+
+// foreignBands leaves out those of which a phone's record shows that an earlier import began their charts.
+func foreignBands(s *server.Server, survey Survey, own map[event.PhoneID]bool) (foreign []foreignBand) {
 	isForeign := func(o Origin) bool { return !own[o.Phone] && !isOwnTerm(s, o.Term) }
-	for _, band := range survey.Wristbands {
-		if !s.Has(band.First) && slices.ContainsFunc(band.Origins, isForeign) {
-			foreign = append(foreign, band)
+	for _, entityType := range []string{record.PatientType, record.UnitType} {
+		for key, band := range survey.bandsOf(entityType) {
+			imported := s.Has(band.First) && (len(band.Keyed) == 0 || band.ByPhone.Phone != 0 && s.Has(band.ByPhone))
+			if !imported && slices.ContainsFunc(band.Origins, isForeign) {
+				taken := slices.DeleteFunc(slices.Clone(band.Keyed), func(id event.ID) bool { return !s.Has(id) })
+				foreign = append(foreign, foreignBand{band, event.Entity{Type: entityType, Key: key}, taken})
+			}
 		}
 	}
 	return foreign
+}
+
+// withoutImported leaves out the bands whose first record is here with the same time, as it is only if it was imported.
+// It refuses an export with a record whose id is on another chart here, since that record would be passed over.
+func withoutImported(snapshot *server.Snapshot, bands []foreignBand, here map[event.Entity][]event.Entity) (foreign []foreignBand, _ error) {
+	var elsewhere []string
+	read := snapshot.Charts()
+	for _, band := range bands {
+		imported := false
+		for _, chart := range here[band.name] {
+			if len(band.taken) == 0 {
+				break
+			}
+			_, err := read(chart, func(entries []event.Entry) []event.Entry {
+				for _, e := range entries {
+					imported = imported || e.ID == band.First && (e.Time == band.Began || e.Body == nil)
+					band.taken = slices.DeleteFunc(band.taken, func(id event.ID) bool { return id == e.ID })
+				}
+				return entries[:0]
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		for _, id := range band.taken {
+			elsewhere = append(elsewhere, id.String())
+		}
+		if !imported {
+			foreign = append(foreign, band)
+		}
+	}
+	if slices.Sort(elsewhere); len(elsewhere) > 0 {
+		return nil, fmt.Errorf("nothing was imported: %d of the export's ids are on other charts here, as when two sites have listed the same row: %s. "+
+			"Change the last digit of each, wherever it occurs in the file", len(elsewhere), listOf(elsewhere))
+	}
+	return foreign, nil
 }
 
 // isOwnTerm reports whether a server of this site opened a term. Each has a random part, so no other site has it.
@@ -215,20 +294,26 @@ func isOwnTerm(s *server.Server, term event.Term) bool {
 	return opened
 }
 
-// refuseShared refuses another site's wristbands if any is in use here, or may be.
-func refuseShared(foreign []*Wristband, here map[string][]event.Entity, standing server.Standing) error {
-	var shared []string
+// refuseShared refuses another site's wristbands and labels if any is in use here, or may be.
+func refuseShared(foreign []foreignBand, here map[event.Entity][]event.Entity, standing server.Standing) error {
+	shared := map[string][]string{}
 	for _, band := range foreign {
-		if len(here[record.KeyOf(band.Key)]) > 0 {
-			shared = append(shared, band.Key)
+		if len(here[band.name]) > 0 {
+			shared[band.name.Type] = append(shared[band.name.Type], band.Key)
 		}
 	}
-	slices.Sort(shared)
+	var clashes []string
+	note := func(keys []string, what, whose string) {
+		if slices.Sort(keys); len(keys) > 0 {
+			clashes = append(clashes, fmt.Sprintf("%d of its %s are in use here, perhaps for other %s: %s", len(keys), what, whose, listOf(keys)))
+		}
+	}
+	note(shared[record.PatientType], "wristbands", "people")
+	note(shared[record.UnitType], "labels of blood", "bags")
 	switch {
-	case len(shared) > 0:
-		return fmt.Errorf("nothing was imported: the export is of another site, and %d of its wristbands are in use here, "+
-			"perhaps for other people: %s. Change them in the file; or, if this site has taken over that one and its patients, give --same-patients",
-			len(shared), listOf(shared))
+	case len(clashes) > 0:
+		return fmt.Errorf("nothing was imported: the export is of another site, and %s. Change them in the file; or, if this site has "+
+			"taken over that one with its patients and its blood, give --same-patients", strings.Join(clashes, "; and "))
 	case len(foreign) > 0 && standing.Unsettled():
 		return errors.New("nothing was imported: the export is of another site, and records are missing here, so nobody can tell " +
 			"which wristbands are in use. Bring back the phones that have them, or write them off")
