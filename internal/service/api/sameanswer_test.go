@@ -16,9 +16,9 @@ func unitLine(key, kind, body string) string {
 func TestTheStockHasOnlyBloodThatCanBeGiven(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
-	ago := func(hours time.Duration) int64 { return time.Now().Add(-hours * time.Hour).UnixMilli() }
-	at := func(hours time.Duration) string { return fmt.Sprintf(`{"at":%d}`, ago(hours)) }
-	for key, expired := range map[string]time.Duration{"U1": -99, "U2": 2, "U3": -99, "U4": -99, "U5": -99} {
+	ago := func(hours int) int64 { return time.Now().Add(-time.Duration(hours) * time.Hour).UnixMilli() }
+	at := func(hours int) string { return fmt.Sprintf(`{"at":%d}`, ago(hours)) }
+	for key, expired := range map[string]int{"U1": -99, "U2": 2, "U3": -99, "U4": -99, "U5": -99} {
 		s.write(0, unitLine(key, "blood_receive", fmt.Sprintf(`{"group":"O-","product":"red_cells","at":%d,"expires":%d}`, ago(50), ago(expired))))
 	}
 	s.write(0, unitLine("U3", "blood_handover", at(8)), unitLine("U3", "blood_return", at(1)),

@@ -10,7 +10,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -21,7 +20,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the files in testdata")
 
-var gaps = export.Standing{State: "gaps", Detail: "3 events are missing.", Fingerprint: "00ff", At: time.Now().UnixMilli()}
+var gaps = export.Standing{State: "gaps", Detail: "3 events are missing.", Fingerprint: "00ff", At: clinictest.New().Now.UnixMilli()}
 
 // story has every mapped kind, and bodies that are awkward for each format.
 func story() *clinictest.Story {

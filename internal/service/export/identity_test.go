@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	_ "time/tzdata"
 
 	"github.com/tidwall/gjson"
@@ -81,15 +80,6 @@ func TestFHIRHasEachBagOnceAndOffersNoneThatIsUnfit(t *testing.T) {
 	inCSV(t, s, "unit", "G1", "G2", bag, bag)
 }
 
-func TestADayOfExpiryEndsInTheSitesZone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // whose clock stands at the start of 2000, in UTC
-		s := clinictest.New()
-		s.Write(1, "G1", "blood_receive", `{"expires":"1999-12-31"}`)
-		inFHIR(t, s, "BiologicallyDerivedProduct", "status", `["unavailable"]`)
-		s.SiteZone = "America/Lima"
-		inFHIR(t, s, "BiologicallyDerivedProduct", "status", `["available"]`)
-	})
-}
 
 func BenchmarkAThousandMergedKeys(b *testing.B) {
 	s := clinictest.Merged(1000)

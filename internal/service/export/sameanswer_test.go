@@ -54,13 +54,8 @@ func TestAnOrderThatHasEndedBySiteTimeIsNotActiveInFHIR(t *testing.T) {
 	s.Write(0, "P", "drug_order", `{"drug":"cefazolin","every_h":8,"end":%d}`, end)
 	open := s.Write(0, "P", "drug_order", `{"drug":"paracetamol","shape":"as_needed"}`)
 	s.Write(0, "P", "drug_order", `{"stop":%q,"at":%d}`, open, end)
-	format, _ := export.ParseFormat("fhir")
 	for now, want := range map[int64]string{end - 1: `["active","active","active"]`, end: `["completed","stopped","completed"]`} {
-		var out strings.Builder
-		err := format.Write(&out, s, export.Standing{At: now})
-		if got := gjson.Get(out.String(), `..#(resourceType=="MedicationRequest")#.status`).Raw; got != want || err != nil {
-			t.Errorf("%d ms after their end the orders are %s, and not %s: %v", now-end, got, want, err)
-		}
+		statusesAt(t, s, now, "MedicationRequest", want)
 	}
 }
 
@@ -74,5 +69,25 @@ func TestThePatientsExportTellsNoAllergiesFromNobodyAsked(t *testing.T) {
 		if strings.Contains(row, "none known") != (i == 1) {
 			t.Errorf("row %d is %s", i, row)
 		}
+	}
+}
+
+func TestADayOfExpiryEndsInTheSitesZone(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "G1", "blood_receive", `{"expires":"1999-12-31"}`)
+	for zone, want := range map[string]string{s.SiteZone: `["unavailable"]`, "America/Lima": `["available"]`} {
+		s.SiteZone = zone
+		statusesAt(t, s, time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli(), "BiologicallyDerivedProduct", want)
+	}
+}
+
+// statusesAt checks the status of each resource of a type, in an export that is made at some time.
+func statusesAt(t *testing.T, s *clinictest.Story, now int64, resourceType, want string) {
+	t.Helper()
+	format, _ := export.ParseFormat("fhir")
+	var out strings.Builder
+	err := format.Write(&out, s, export.Standing{At: now})
+	if got := gjson.Get(out.String(), `..#(resourceType=="`+resourceType+`")#.status`).Raw; got != want || err != nil {
+		t.Errorf("at %d the statuses are %s, and not %s: %v", now, got, want, err)
 	}
 }
