@@ -85,6 +85,7 @@ type Order struct {
 	stoppedAt int64
 	lapsedBy  event.ID // the discharge that ended its stay
 	ownDose   int64    // when the last dose under this order was given
+	inherited int64    // the lastCare of the order that it replaced, if any
 	lead      int64    // how far the last of its records is dated after its stamp
 	unstamped int64    // that record's date, if it has no stamp
 

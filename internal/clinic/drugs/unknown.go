@@ -30,7 +30,23 @@ func couldBeGivenIn(silences []silence.Silence, after, due int64) bool {
 }
 
 // lastCare is when the order was made, or last had a dose, by the earliest of the clocks that date those.
-func (o Order) lastCare() int64 { return max(o.Time, o.ownDose) - o.lead }
+func (o Order) lastCare() int64 {
+	if o.ownDose == 0 && o.inherited != 0 {
+		return o.inherited
+	}
+	return max(o.Time, o.ownDose) - o.lead
+}
+
+// noteForerunners has an order go by the earlier ones of its drug that were open when it was made, or just before.
+// A phone that knows only those could have given a dose that counts against it.
+func (l *List) noteForerunners(o *order) {
+	for _, earlier := range record.Tail(l.byDrug[o.drugKey], record.LeastReach) {
+		ended := cmp.Or(earlier.stoppedAt, earlier.EndsAt, o.Time)
+		if byWriting(earlier.record, o.record) < 0 && !earlier.Completed && o.Time-ended < mostEarly {
+			o.inherited = min(cmp.Or(o.inherited, o.Time), earlier.lastCare())
+		}
+	}
+}
 
 // noteClock notes how the clock that dated the order's last record stood with the server's, by which silences are timed.
 func (o *order) noteClock() {
@@ -62,6 +78,7 @@ func (l *List) markUnknown() {
 			o.doubt(WhyUnfiled)
 		}
 		o.noteClock()
+		l.noteForerunners(o)
 		o.allowFor(l.chart.Site.Doubt)
 	}
 	l.doubtMisdated()

@@ -156,7 +156,7 @@ paths:
           schema: { type: string, maxLength: 256 }
         - name: Lifeboat-After
           in: header
-          description: The position of the caller's last write at this site. One that is further on than the site has come gets 400.
+          description: The position of the caller's last write at this site. One that is up to a minute ahead of the server's clock gets 503, and a later one gets 400.
           schema: { type: string }
       requestBody:
         required: true

@@ -161,6 +161,9 @@ func TestAnAppThatWasClosedSaysThatItLacksAnotherWardsSavedDose(t *testing.T) {
 				t.Errorf("the app says only: %s", said)
 			}
 		}
+		if check := ask[WristbandCheck](w.bea, "checkWristband", `"P-77"`); len(check.Doubts) == 0 {
+			t.Error("it calls an unknown wristband free")
+		}
 	})
 }
 

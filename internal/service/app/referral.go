@@ -69,7 +69,7 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 			return answered[band] && named && !c.partial(band, named)
 		}
 		c.askHub([]event.Entity{band})
-		return !c.files().MayHaveMissed(band) && !c.files().Card(band).Met
+		return !c.files().MayHaveMissed(band) && !c.lacksSaved(engine) && !c.files().Card(band).Met
 	}
 	return referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows}, contents)
 }

@@ -408,3 +408,20 @@ func TestADoseThatAwaitsReviewKeepsItsChartInDoubtUntilItIsRejected(t *testing.T
 		w.wantEverywhere(drugs.DueYes)
 	})
 }
+
+func TestChangingAnOrdersAmountEndsNoDoubt(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.fitRadio(&w.amal).setReach(false)
+		w.work(time.Minute)
+		id := w.bea.wantDue(drugs.DueUnknown).Orders[0].ID
+		for _, amount := range []string{"7.5 mg", "10 mg"} {
+			w.bea.write("P-1", "drug_order", fmt.Sprintf(`"body":{"stop":%q}`, id))
+			id = w.bea.write("P-1", "drug_order", fmt.Sprintf(`"body":{"drug":"morphine","dose":%q,"route":"IV","every_h":4}`, amount))
+			w.work(time.Minute)
+			w.bea.wantOnBoard(0, 1)
+		}
+		w.bea.write("P-1", "drug_order", `"body":{"drug":"cefazolin","every_h":8}`)
+		w.work(time.Minute)
+		w.bea.wantOnBoard(1, 1)
+	})
+}

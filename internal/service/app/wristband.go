@@ -1,6 +1,7 @@
 package app
 
 import (
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -21,8 +22,14 @@ func (c *check) wristband(typed string) (WristbandCheck, error) {
 		return result, nil
 	}
 	unheard := c.mayHavePast(entity, c.host.Status()) && (!c.consult(entity) || c.answers[entity].mayLack)
+	unheard = unheard || c.lacksSaved(c.host.Status())
 	if unread := len(c.doubtsOfUnread()) > 0; unheard || unread {
 		result.Doubts = append(result.Doubts, phrase.Label("lacks.wristband", typed))
 	}
 	return result, nil
+}
+
+// lacksSaved reports whether, with no server, this phone knows that the last one saved records which it has not had.
+func (a *App) lacksSaved(engine phone.Status) bool {
+	return !serving(engine) && a.missedSaved(engine) != ""
 }
