@@ -85,6 +85,7 @@ type Order struct {
 	stoppedAt int64
 	lapsedBy  event.ID // the discharge that ended its stay
 	ownDose   int64    // when the last dose under this order was given
+	inherited int64    // the lastCare of the order that it replaced, if any
 	lead      int64    // how far the last of its records is dated after its stamp
 	unstamped int64    // that record's date, if it has no stamp
 
@@ -123,7 +124,7 @@ func ReadOrder(r *record.Record) Prescription {
 	status := r.Field("status")
 	p := Prescription{
 		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r),
-		Time: r.NoLaterThanStamp(r.At()), StartsAt: r.NoLaterThanStamp(r.At()),
+		Time: At(r), StartsAt: At(r),
 		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
 		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",

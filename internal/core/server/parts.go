@@ -77,6 +77,7 @@ type memberParts struct {
 	retirements acts.Retirements
 	found       acts.Found
 	endsDue     time.Duration // when lost ends are next looked for
+	unlockedDue time.Duration // and the writes that a rescue could not unlock
 }
 
 // airParts get messages to and from clients.
@@ -120,6 +121,8 @@ type upkeepParts struct {
 	shares    *keeping.Shares
 	large     *keeping.Large
 	syncer    *syncs.Syncer
+
+	caveatsTold clients.Notes[*session, *wire.Caveats] // to each mirror
 }
 
 // readParts answer those who read charts.

@@ -93,7 +93,7 @@ paths:
       summary: Every blood unit, once
       x-role: read
       parameters:
-        - { name: in_stock, in: query, allowEmptyValue: true, description: Only the units that can still be given., schema: { type: boolean } }
+        - { name: in_stock, in: query, allowEmptyValue: true, description: "Only the units that can be given now, with no caution.", schema: { type: boolean } }
         - { name: donation, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/partial"
       responses:
@@ -156,7 +156,7 @@ paths:
           schema: { type: string, maxLength: 256 }
         - name: Lifeboat-After
           in: header
-          description: The position of the caller's last write at this site. One that is further on than the site has come gets 400.
+          description: The position of the caller's last write at this site. One that is up to a minute ahead of the server's clock gets 503, and a later one gets 400.
           schema: { type: string }
       requestBody:
         required: true

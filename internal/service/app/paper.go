@@ -74,7 +74,7 @@ func (a *App) paper(key string) Paper {
 			continue
 		}
 		last := given.Doses[len(given.Doses)-1]
-		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: a.dated(last)[0]}
+		course := Course{Doses: len(given.Doses), First: drugs.At(given.Doses[0]), Last: a.dated(last)[0]}
 		if drugs.DrugOf(last) == "" && given.Drug != "" {
 			course.Last.Text += " " + phrase.Bracketed(given.Drug)
 		}
@@ -91,7 +91,7 @@ func (a *App) paper(key string) Paper {
 func (a *App) dated(records ...*record.Record) []Dated {
 	lines := []Dated{}
 	for _, r := range a.site().Describe(records) {
-		lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Signature(), phrase.Plain(r.Author))})
+		lines = append(lines, Dated{At: drugs.At(r), Text: r.Text, By: cmp.Or(r.Signature(), phrase.Plain(r.Author))})
 	}
 	return lines
 }

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -26,6 +27,7 @@ func (c *check) wristband(typed string) (WristbandCheck, error) {
 		return result, nil
 	}
 	unheard := c.mayHavePast(entity, c.host.Status()) && (!c.consult(entity) || c.answers[entity].mayLack)
+	unheard = unheard || c.lacksSaved(c.host.Status())
 	if unread := len(c.doubtsOfUnread()) > 0; unheard || unread {
 		result.Doubts = append(result.Doubts, phrase.Label("lacks.wristband", typed))
 	}
@@ -46,4 +48,9 @@ func (a *App) touchLookalikes(entity event.Entity, e *event.Entry) {
 			a.board.stale[twin] = true
 		}
 	}
+}
+
+// lacksSaved reports whether, with no server, this phone knows that the last one saved records which it has not had.
+func (a *App) lacksSaved(engine phone.Status) bool {
+	return !serving(engine) && a.missedSaved(engine) != ""
 }
