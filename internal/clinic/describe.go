@@ -30,8 +30,8 @@ var wordings = map[string]record.Describer{
 	record.KindSurgery:          describeSurgery,
 	record.KindAllergy:          drugs.DescribeAllergy,
 	record.KindTransfusion:      blood.Describe,
-	flowsheet.KindFluids:        flowsheet.DescribeFluids,
-	flowsheet.KindLabs:          flowsheet.DescribeLabs,
+	record.KindFluids:           flowsheet.DescribeFluids,
+	record.KindLabs:             flowsheet.DescribeLabs,
 	record.KindTriage: func(r *record.Record) phrase.Phrase {
 		return phrase.Join(" ", phrase.Say("record.triage"), phrase.Term("category", stays.Category(r)), phrase.Bracketed(r.Field("scheme")))
 	},

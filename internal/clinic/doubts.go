@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
@@ -18,7 +17,7 @@ type likelyRange struct {
 }
 
 var likelyRanges = map[string][]likelyRange{
-	flowsheet.KindFluids: {
+	record.KindFluids: {
 		{"oral_ml", phrase.Term("fluid", "oral"), 0, 10_000},
 		{"iv_ml", phrase.Term("fluid", "iv"), 0, 10_000},
 		{"urine_ml", phrase.Term("fluid", "urine"), 0, 10_000},

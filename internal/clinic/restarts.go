@@ -36,7 +36,7 @@ func restartsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
 // placeOrOutcome reads where a record leaves the patient as a fact.
 func placeOrOutcome(r *record.Record) string {
 	if r.Kind == record.KindDischarge {
-		return record.KindDischarge + " " + r.Field("outcome")
+		return record.KindDischarge + " " + stays.OutcomeOf(r)
 	}
 	return words.Joined(" ", stays.WardKey(r.Field("ward")), r.Field("bed"))
 }

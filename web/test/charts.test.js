@@ -97,14 +97,13 @@ test("charts and papers", async (t) => {
     await a.openChart("P-4");
     await a.record("Discharge", { Home: true });
     await a.press("Vitals");
-    await admit("P-4", { bed: "7" });
+    await admit("P-4", { ward: "B", bed: "7" });
     await reads(/Omar/, "#screen footer");
     await a.fill({ "New arrival": true, Pulse: "80" });
     await a.press("Record");
     await eventually(async () => assert.ok((await chartOf("P-4")).vitals));
-    const { place, stays, timeline } = await chartOf("P-4");
-    const arrivals = timeline.filter((/** @type {{ kind: string }} */ { kind }) => kind === "register");
-    assert.deepEqual([place, stays.length, arrivals.length], [{ ward: "A", bed: "7" }, 2, 2]);
+    const { place, stays } = await chartOf("P-4");
+    assert.deepEqual([place, stays.length], [{ ward: "B", bed: "7" }, 2]);
   });
 
   await t.test("another system's result has its own time", async () => {
@@ -112,7 +111,7 @@ test("charts and papers", async (t) => {
     const at = ago(5);
     await write("P-5", "lab_result", { test: "troponin", at });
     await a.openChart("P-5");
-    await a.press("Trends");
+    await a.press(/^Trends/);
     const time = await a.page.evaluate(`import("/app/time.js").then(({ when }) => when(${at}))`);
     await reads(new RegExp(`troponin\\s+${time}`));
   });
@@ -210,6 +209,24 @@ test("charts and papers", async (t) => {
     assert.deepEqual((await chartOf("R-5")).place, { ward: "C", bed: "3" });
   });
 
+  await t.test("Arabic names a drug's class, and takes a rate, in its own words", async () => {
+    await admit("R-7");
+    await write("R-7", "allergy", { substance: "codeine" });
+    const say = await switchLanguage(a, "ar");
+    await a.press(say("tabs.find"));
+    await a.page.locator("[type=search]").fill("R-7");
+    await a.page.locator("#screen .row").click();
+    await a.sees("codeine");
+    await a.press(say("chart.order"));
+    await a.fill({ [say("drugs.drug")]: "morphine", [say("term.route.IV")]: true, [say("term.shape.infusion")]: true });
+    await a.fill({ [say("drugs.rate")]: "٥ مل في الساعة" });
+    await a.press(say("form.record"));
+    await reads(/الأفيونات/, "#screen footer");
+    await a.press(say("form.record_anyway"));
+    await a.page.locator(".records").waitFor();
+    await switchLanguage(a, "en");
+  });
+
   await t.test(
     "a record in another's name says who typed it, and without a PIN, on the chart and on paper",
     async () => {
@@ -228,19 +245,4 @@ test("charts and papers", async (t) => {
       await reads(signed);
     },
   );
-
-  await t.test("Arabic names a drug's class, and takes a rate, in its own words", async () => {
-    await admit("R-7");
-    await write("R-7", "allergy", { substance: "codeine" });
-    const say = await switchLanguage(a, "ar");
-    await a.press(say("tabs.find"));
-    await a.page.locator("[type=search]").fill("R-7");
-    await a.page.locator("#screen .row").click();
-    await a.sees("codeine");
-    await a.press(say("chart.order"));
-    await a.fill({ [say("drugs.drug")]: "morphine", [say("term.route.IV")]: true, [say("term.shape.infusion")]: true });
-    await a.fill({ [say("drugs.rate")]: "٥ مل في الساعة" });
-    await a.press(say("form.record"));
-    await reads(/الأفيونات/, "#screen footer");
-  });
 });

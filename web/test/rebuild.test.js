@@ -58,7 +58,7 @@ test("three browsers rebuild a destroyed server", async (t) => {
     await b.record("Register", { Wristband: "P-2", Name: "Tomas Reyes", Bed: "2", "O+": true });
     await c.record("Register", { Wristband: "P-3", Name: markup });
     await c.press("Blood");
-    await c.record("Receive", { ...unit, "A+": true, "Red cells": true });
+    await c.record("Receive", { ...unit, "A+": true, "Red cells": true, "Expiry date": "2999-01-01" });
     await eventually(async () => assert.deepEqual(await a.states(), ["Saved", "Saved", "Saved", "Saved"]));
     await eventually(async () => assert.deepEqual(await b.states(), ["Saved"]));
     for (const phone of phones) {

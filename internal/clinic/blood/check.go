@@ -64,7 +64,9 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64, stock ...str
 	}
 	var reasons []phrase.Phrase // about a bag that is known, which matter more than its label, and so come first
 	for _, one := range meant {
-		for _, warning := range s.unit(one).Warnings(patientGroup, now) {
+		u := s.unit(one)
+		undated := phrase.When(!u.Unreceived && u.Expires == 0 && u.UnreadExpires == "", phrase.Say("unit.noExpiry"))
+		for _, warning := range phrase.Said(append(u.Warnings(patientGroup, now), undated)...) {
 			if len(meant) > 1 {
 				check.Warnings = append(check.Warnings, phrase.Say("label.ifItIs", "unit", one.key, "warning", warning))
 			} else {

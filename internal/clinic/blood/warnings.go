@@ -39,9 +39,6 @@ func (u *Unit) Warnings(patientGroup string, now int64) []phrase.Phrase {
 	case u.Product != "" && !slices.Contains(products, u.Product):
 		warnings = append(warnings, phrase.Label("unit.unknownProduct", u.Product))
 	}
-	if !u.Unreceived && u.Expires == 0 && u.UnreadExpires == "" {
-		warnings = append(warnings, phrase.Say("unit.noExpiry"))
-	}
 	return append(warnings, u.Cautions(now)...)
 }
 

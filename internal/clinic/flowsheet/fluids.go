@@ -7,9 +7,6 @@ import (
 	"lifeboat/internal/model/phrase"
 )
 
-// KindFluids is a record of the fluid that has gone in and come out since the last such record.
-const KindFluids = "fluid_balance"
-
 // A route is a way in or out of the body, and the field of a kind of record that measures it in ml.
 type route struct {
 	name, kind, field string
@@ -17,13 +14,13 @@ type route struct {
 }
 
 var routes = []route{
-	{"oral", KindFluids, "oral_ml", false},
-	{"iv", KindFluids, "iv_ml", false},
+	{"oral", record.KindFluids, "oral_ml", false},
+	{"iv", record.KindFluids, "iv_ml", false},
 	{"blood", record.KindTransfusion, "volume_ml", false},
-	{"urine", KindFluids, "urine_ml", true},
-	{"drain", KindFluids, "drain_ml", true},
-	{"gastric", KindFluids, "gastric_ml", true},
-	{"other", KindFluids, "other_out_ml", true},
+	{"urine", record.KindFluids, "urine_ml", true},
+	{"drain", record.KindFluids, "drain_ml", true},
+	{"gastric", record.KindFluids, "gastric_ml", true},
+	{"other", record.KindFluids, "other_out_ml", true},
 	{"surgery", record.KindSurgery, "blood_loss_ml", true},
 }
 
@@ -77,7 +74,7 @@ func (b *Balance) add(way route, r *record.Record) {
 func DescribeFluids(r *record.Record) phrase.Phrase {
 	var amounts []phrase.Phrase
 	for _, way := range routes {
-		if ml := r.Field(way.field); way.kind == KindFluids && ml != "" {
+		if ml := r.Field(way.field); way.kind == record.KindFluids && ml != "" {
 			amounts = append(amounts, phrase.Join(" ", phrase.Term("fluid", way.name), ml+" ml"))
 		}
 	}

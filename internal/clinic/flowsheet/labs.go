@@ -8,9 +8,6 @@ import (
 	"lifeboat/internal/model/phrase"
 )
 
-// KindLabs is a record of the results from one sample. Each is text with its unit, since units differ between laboratories.
-const KindLabs = "lab_panel"
-
 // commonTests have a field each. Any other is named in the field test, and has its result in the field result.
 var commonTests = []string{"hb", "wbc", "platelets", "glucose", "lactate", "sodium", "potassium", "creatinine", "malaria"}
 
@@ -38,7 +35,7 @@ func IsResult(r *record.Record) bool {
 func Labs(results record.History) (panels []Column, others record.History) {
 	panels, others = []Column{}, record.History{}
 	for _, r := range slices.Backward(results) {
-		if r.Kind != KindLabs {
+		if r.Kind != record.KindLabs {
 			others = append(others, r)
 			continue
 		}

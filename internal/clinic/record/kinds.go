@@ -36,6 +36,12 @@ const (
 	KindReferred         = "referred"          // holds one of that site's records, and counts for nothing here
 )
 
+// KindFluids is a record of the fluid that has gone in and come out since the last such record.
+const KindFluids = "fluid_balance"
+
+// KindLabs is a record of the results from one sample. Each is text with its unit, since units differ between laboratories.
+const KindLabs = "lab_panel"
+
 // EssentialKinds are the kinds that a rebuild fetches first, and that phones keep longest.
 var EssentialKinds = []string{
 	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,

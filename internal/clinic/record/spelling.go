@@ -64,6 +64,8 @@ var (
 		KindBloodDiscard, KindCorrection, KindAcknowledge, KindFiling, KindTask, KindRestrictedNote,
 		KindReferral, KindReferralReceived,
 	)
+	// measuredKinds are read by the flowsheet alone.
+	measuredKinds = vocabularyOf(KindFluids, KindLabs)
 )
 
 // TypeOf gives an entity's type as it was meant: "Patient" is PatientType. Any other type is given as it was written.
@@ -76,4 +78,9 @@ func Folded(entity event.Entity) bool {
 }
 
 // KindOf gives a kind as it was meant: "Drug Dose" is KindDose. Any other kind is given as it was written.
-func KindOf(written string) string { return KnownKinds.meant(written) }
+func KindOf(written string) string {
+	if kind, usual := KnownKinds[written]; usual {
+		return kind
+	}
+	return measuredKinds.meant(KnownKinds.meant(written))
+}

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -71,6 +72,9 @@ func saysDied(outcome string) bool {
 func OutcomeOf(r *record.Record) string {
 	if Died(r) {
 		return OutcomeDied
+	}
+	if meant := event.PlainName(r.Field("outcome")); slices.Contains([]string{"home", "transferred", "left"}, meant) {
+		return meant
 	}
 	return cmp.Or(r.Field("outcome"), "discharged")
 }

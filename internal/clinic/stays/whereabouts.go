@@ -103,7 +103,7 @@ func (c *Chart) disputedPlaces(sharedBand bool) record.History {
 	last := c.Last()
 	if last.Discharge != nil {
 		discharges := c.Current(last.Landmarks.Of(record.KindDischarge).InHistoryOrder())
-		if c.Death != nil || !discharges.Differ(func(r *record.Record) string { return r.Field("outcome") }) {
+		if c.Death != nil || !discharges.Differ(OutcomeOf) {
 			return nil
 		}
 		return discharges

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing/synctest"
 
 	"lifeboat/internal/model/event"
@@ -17,6 +18,7 @@ type row struct {
 	Stay       string
 	Discharged string
 	Triage     struct{ Category string }
+	Flag       *struct{}
 	Place      struct{ Ward, Bed string }
 	Allergies  []struct{ Substance string }
 	Due        []struct {
@@ -42,7 +44,20 @@ type chart struct {
 		ID      event.ID
 		Missing bool
 	}
+	Tasks []struct {
+		Kind   string
+		Record event.ID
+	}
 	Complete bool // the app says that it lacks nothing
+}
+
+func (c chart) tourniquets() (records []event.ID) {
+	for _, task := range c.Tasks {
+		if task.Kind == "tourniquet" {
+			records = append(records, task.Record)
+		}
+	}
+	return records
 }
 
 type shownOrder struct {
@@ -58,7 +73,7 @@ func (r row) survivor() string { return cmp.Or(r.MergedInto, r.Key) }
 
 func (r row) allergies() (substances []string) {
 	for _, a := range r.Allergies {
-		substances = append(substances, a.Substance)
+		substances = append(substances, strings.ToLower(a.Substance))
 	}
 	return asSet(substances)
 }

@@ -2,7 +2,7 @@
 //
 // A story is what happened to one or two patients, and when each thing was typed, by whom, and on which wristband. Many
 // stories are played at once on a real server and four real apps, in memory and on a simulated clock. The judge then reads
-// the apps' boards and charts, the API's lists and charts, the daily report and the exports, as their users would.
+// the apps' boards, charts and papers, the API's lists and charts, the daily report and the exports, as their users would.
 //
 // Its invariants:
 //  1. The truth comes from the story alone. Each act says whose care it was, and in which stay, so facts.go infers
@@ -11,6 +11,6 @@
 //     system names no stay.
 //  3. An answer is right, or is visibly in doubt about that very question. No doubt excuses a patient in care who is on no
 //     board, or an allergy that is not shown.
-//  4. A story is not judged while its records tell a lie that nothing could detect, such as care that was typed on the
-//     wrong patient and is not yet corrected.
+//  4. While a story's records tell a lie that nothing could detect, such as care that was typed on the wrong patient and is
+//     not yet corrected, it is judged only on its allergies and on who is in care.
 package truth

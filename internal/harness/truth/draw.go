@@ -30,6 +30,11 @@ func Draw(seed uint64) Story {
 		d.Slips = true
 		pick(d.Rand, d.mistypedBand, d.wrongPatient, d.wrongDischarge, d.wrongMerge, d.sharedBand, d.sharedUnit)()
 	}
+	d.bedside()
+	if !d.Slips && d.chance(0.15) {
+		d.Slips = true
+		d.splitOff()
+	}
 	slices.SortStableFunc(d.Acts, func(a, b Act) int { return cmp.Compare(a.Typed, b.Typed) })
 	return d.Story
 }

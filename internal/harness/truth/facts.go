@@ -7,15 +7,18 @@ import (
 
 // facts are the truth about one patient, as far as some acts tell it.
 type facts struct {
-	band      string // the one that they wore last
-	bands     []string
-	allergies []string
-	hazards   []string // of blood
-	stays     []stayFacts
+	band        string // the one that they wore last
+	bands       []string
+	allergies   []string
+	hazards     []string // of blood
+	stays       []stayFacts
+	tourniquets []Act // those that are still on
 	// The rest are of the last stay.
-	ward, bed, triage string
-	movedTo           string       // a ward that has cared for them since, though the move there is not yet typed
-	orders            []orderFacts // those that are open
+	ward, bed, triage    string
+	movedTo              string       // a ward that has cared for them since, though the move there is not yet typed
+	orders               []orderFacts // those that are open
+	shocked              bool
+	transfusions, drinks int
 }
 
 type stayFacts struct {
@@ -47,8 +50,7 @@ func (f facts) seenIn(ward string) facts {
 func factsOf(recorded []Act) (patients []facts) {
 	byPerson := make([][]Act, 2)
 	for _, a := range recorded {
-		corrected := slices.ContainsFunc(recorded, func(c Act) bool { return c.Verb == Correct && c.Of == a.N })
-		if a.Mistake && !corrected {
+		if misleads(a, recorded) {
 			return nil
 		}
 		if !a.Mistake && a.Verb != Correct && a.Person != 0 {
@@ -75,6 +77,12 @@ func factsOf(recorded []Act) (patients []facts) {
 	return patients
 }
 
+// misleads reports whether an act is a mistake that is not yet corrected, or is still on the wrong chart.
+func misleads(a Act, recorded []Act) bool {
+	mends := func(c Act) bool { return (c.Verb == Correct || c.Verb == SplitOff) && c.Of == a.N }
+	return (a.Mistake || a.Astray != "") && !slices.ContainsFunc(recorded, mends)
+}
+
 // personFacts goes through one patient's acts in the order of care.
 func personFacts(acts []Act) (f facts, whole bool) {
 	merges := 0
@@ -91,6 +99,7 @@ func personFacts(acts []Act) (f facts, whole bool) {
 			}
 			f.stays = append(f.stays, stayFacts{arrived: a.Done})
 			f.band, f.ward, f.bed, f.triage, f.movedTo = a.Band, a.Ward, "", "", ""
+			f.shocked, f.transfusions, f.drinks = false, 0, 0
 		}
 		if a.Stay != len(f.stays) {
 			return f, false
@@ -100,6 +109,7 @@ func personFacts(acts []Act) (f facts, whole bool) {
 			f.movedTo = a.Ward
 		}
 	}
+	f.tourniquets = tourniquetsOn(acts)
 	f.bands = asSet(f.bands)
 	f.allergies = asSet(f.allergies)
 	return f, len(f.stays) > 0 && merges == len(f.bands)-1
@@ -111,6 +121,12 @@ func (f *facts) apply(a Act, all []Act) {
 		f.ward, f.bed, f.movedTo = a.Ward, a.Bed, ""
 	case Triage:
 		f.triage = a.What
+	case Vitals:
+		f.shocked = a.What == shocked
+	case Transfuse:
+		f.transfusions++
+	case Drink:
+		f.drinks++
 	case Allergy:
 		f.allergies = append(f.allergies, a.What)
 	case Discharge:

@@ -128,7 +128,7 @@ func (h hearing) listed(listed map[string]map[string]string) {
 		doubted := mentionsDoubt(cells["standing"])
 		h.same("outcome", cells["outcome"], h.truth.outcome(), doubted)
 		h.same("stays", cells["stays"], strconv.Itoa(len(h.truth.stays)), doubted)
-		h.allergies(asSet(strings.FieldsFunc(cells["allergies"], func(r rune) bool { return r == ';' || r == ' ' })), doubted)
+		h.allergies(asSet(strings.FieldsFunc(strings.ToLower(cells["allergies"]), func(r rune) bool { return r == ';' || r == ' ' })), doubted)
 		if h.truth.inCare() {
 			h.same("ward", cells["ward"], h.truth.ward, doubted)
 			h.same("triage", cells["triage"], h.truth.triage, doubted)

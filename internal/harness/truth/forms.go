@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ var people = []struct{ name, sex, age string }{{"Patient One", "female", "34"}, 
 
 // filledIn is an act as the app's forms write it, before anything is taken from the screen.
 func (p *playing) filledIn(a Act) write {
-	w := write{Entity: patient(a.Band), Kind: string(a.Verb)}
+	w := write{Entity: patient(cmp.Or(a.Astray, a.Band)), Kind: string(a.Verb)}
 	switch a.Verb {
 	case Register:
 		who := people[a.Person-1]
@@ -44,7 +45,18 @@ func (p *playing) filledIn(a Act) write {
 	case Allergy:
 		w.Body = fields{"substance": a.What}
 	case Vitals:
-		w.Body = fields{"pulse": 80}
+		w.Body = fields{"pulse": 80, "spo2": 98}
+		if a.What == shocked {
+			w.Body["spo2"] = 80
+		}
+	case Tourniquet:
+		w.Kind, w.Body = "task", fields{"task": "tourniquet", "text": "left thigh"}
+	case Release:
+		w.Kind, w.Body = "task", fields{"task": "tourniquet", "done": p.ids[a.Of]}
+	case Drink:
+		w.Body = fields{"oral_ml": drinkML}
+	case SplitOff:
+		w.Also, w.Body = []event.Entity{patient(a.What)}, fields{"into": a.What, "records": []event.ID{p.ids[a.Of]}}
 	case Note:
 		w.Body = fields{"text": "The family has been told."}
 	case Order:
@@ -60,7 +72,7 @@ func (p *playing) filledIn(a Act) write {
 	case Discard:
 		w.Entity, w.Body = unit(a.Unit), fields{"reason": "contaminated"}
 	case Transfuse:
-		w.Also, w.Body = []event.Entity{unit(a.Unit)}, fields{"volume_ml": 250}
+		w.Also, w.Body = []event.Entity{unit(a.Unit)}, fields{"volume_ml": transfusionML}
 	case Merge:
 		w.Also, w.Body = []event.Entity{patient(a.What)}, fields{"into": a.What}
 	case Correct:
@@ -113,6 +125,9 @@ func (g *game) record(p *playing, a Act) (done bool) {
 	case a.By != Outside && a.Band != "" && !g.fromScreen(p, a, &w):
 		return false
 	}
+	if g.Respelt {
+		w = respelt(w)
+	}
 	line := json.RawMessage(g.fault.apply("write", must(json.Marshal(w))))
 	var id event.ID
 	if a.By == Outside {
@@ -133,15 +148,15 @@ func (g *game) record(p *playing, a Act) (done bool) {
 }
 
 // careVerbs are those whose forms ask about a discharged patient's stay.
-var careVerbs = []Verb{Triage, Move, Vitals, Order, Dose, Transfuse, Discharge}
+var careVerbs = []Verb{Triage, Move, Vitals, Order, Dose, Transfuse, Tourniquet, Discharge}
 
 // fromScreen opens the chart, and completes a write as its form would. Staff record it whatever the form warns of.
 func (g *game) fromScreen(p *playing, a Act, w *write) (possible bool) {
-	c := g.open(a.By, a.Band)
+	c := g.open(a.By, cmp.Or(a.Astray, a.Band))
 	shown := p.among(c)
 	order := slices.IndexFunc(c.Orders, func(o shownOrder) bool { return o.ID == p.ids[a.Of] })
 	switch a.Verb {
-	case Correct:
+	case Correct, SplitOff:
 		return slices.ContainsFunc(shown, func(target Act) bool { return target.N == a.Of })
 	case Merge:
 		kept := g.open(a.By, a.What)

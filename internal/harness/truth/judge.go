@@ -3,6 +3,7 @@ package truth
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -45,6 +46,7 @@ func (g *game) judgeScreens() {
 		for _, ward := range wards {
 			boards[ward] = g.apiBoard(ward)
 		}
+		boards[""] = g.apiBoard("")
 		g.judgeStock()
 	}
 	for _, p := range g.stories {
@@ -61,16 +63,21 @@ func (g *game) judgeScreens() {
 
 func (g *game) judgeStory(p *playing, boards map[string]board) {
 	patients := factsOf(p.recorded)
-	p.toSort = false
+	if patients == nil {
+		g.judgeOutstanding(p, boards)
+	}
+	p.toSort, p.alerts = false, 0
 	for _, f := range patients {
 		whole := g.apiChart(f.band)
 		p.toSort = p.toSort || whole.needsSorting()
+		p.alerts += len(whole.Alerts)
 		if shareABand(patients) {
 			g.judgeSharedBand(p, f, boards)
 			continue
 		}
 		hearing{g, p, apiChart, "the server", f}.chart(whole, f)
 		hearing{g, p, apiChart, "the server", f}.hazards(whole.row)
+		hearing{g, p, apiChart, "the server", f}.flag(whole.row)
 		for _, ward := range wards {
 			hearing{g, p, apiBoard, "ward " + ward, f}.board(ward, boards[ward], whole.row)
 		}
@@ -83,6 +90,8 @@ func (g *game) judgeStory(p *playing, boards map[string]board) {
 				c = g.open(name, f.band)
 				hearing{g, p, appChart, string(name), f}.chart(c, f)
 				hearing{g, p, appChart, string(name), f}.hazards(c.row)
+				hearing{g, p, appChart, string(name), f}.tourniquets(c)
+				g.judgePapers(p, name, f)
 			}
 			h := hearing{g, p, appBoard, string(name), f}
 			h.board(name.ward(), own, c.row)
@@ -152,8 +161,9 @@ func (h hearing) board(ward string, b board, charted row) {
 			r.Alerts = charted.Alerts
 		}
 		h.row(r)
+		h.flag(r)
 		for _, due := range r.Due {
-			i := slices.IndexFunc(h.truth.orders, func(o orderFacts) bool { return o.What == due.Drug })
+			i := slices.IndexFunc(h.truth.orders, func(o orderFacts) bool { return o.What == strings.ToLower(due.Drug) })
 			right := i >= 0 && h.isDue(due.At, h.truth.orders[i].due)
 			h.weigh("due on the board", right, due.At == 0 || h.mayHaveLeft(r), due.Drug+" at "+face(due.At), "otherwise")
 		}

@@ -17,6 +17,8 @@ import (
 const (
 	appBoard     = "app board"
 	appChart     = "app chart"
+	appPaper     = "summary"
+	appFluids    = "fluid balance"
 	apiBoard     = "API board"
 	apiChart     = "API chart"
 	bloodList    = "list of blood"
@@ -48,8 +50,9 @@ type Verdict struct {
 	Findings []Finding
 	// Answers were compared with the truth. Doubted ones differed from it, and were marked.
 	Answers, Doubted int
-	// Plain stories were typed wholly in the app, with no outage and no slip. ToSort of them needed sorting at the end.
-	Plain, ToSort int
+	// Plain stories were typed wholly in the app, with no outage and no slip. ToSort of them needed sorting at the end, and
+	// they had so many Alerts open.
+	Plain, ToSort, Alerts int
 }
 
 // Add takes in the verdict on other stories.
@@ -59,15 +62,18 @@ func (v *Verdict) Add(other Verdict) {
 	v.Answers += other.Answers
 	v.Doubted += other.Doubted
 	v.Plain += other.Plain
+	v.Alerts += other.Alerts
 	v.ToSort += other.ToSort
 }
 
 // Options change how stories are played.
 type Options struct {
 	// Log, if set, is told of each write and outage.
-	Log   io.Writer
-	fault fault
-	alone bool // no phone reaches a hub, whatever was drawn
+	Log io.Writer
+	// Respelt has every name typed in capitals, and every amount in Arabic digits.
+	Respelt bool
+	fault   fault
+	alone   bool // no phone reaches a hub, whatever was drawn
 }
 
 // A fault is planted by tests. It changes what is written, or what one of the views answers.
@@ -100,6 +106,7 @@ type playing struct {
 	mistimed bool // a record has the time of a clock that nothing could put right
 	failed   bool
 	toSort   bool // when it was last judged
+	alerts   int  // likewise
 }
 
 // among gives the recorded acts that a chart shows.
@@ -142,6 +149,7 @@ func Play(t *testing.T, stories []Story, options Options) Verdict {
 	for _, p := range g.stories {
 		if !p.Slips && len(conditions.Outages) == 0 && !slices.ContainsFunc(p.Acts, func(a Act) bool { return a.By == Outside }) {
 			g.verdict.Plain++
+			g.verdict.Alerts += p.alerts
 			if p.toSort {
 				g.verdict.ToSort++
 			}

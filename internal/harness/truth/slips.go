@@ -81,3 +81,13 @@ func (d *drawing) sharedBand() {
 		}
 	}
 }
+
+// splitOff puts one record on a neighbour's chart, from which a split takes it to the right one.
+func (d *drawing) splitOff() {
+	other := d.neighbour()
+	if a := d.anyAct(Triage, Allergy, Order, Dose, Vitals, Tourniquet); a != nil {
+		a.Astray = other.Band
+		noticed := d.soonAfter(a.Typed)
+		d.add(Act{Verb: SplitOff, Of: a.N, Done: noticed, Typed: noticed, By: a.By, Band: other.Band, What: a.Band})
+	}
+}

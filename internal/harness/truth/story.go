@@ -41,22 +41,26 @@ type Verb string
 
 // The verbs.
 const (
-	Register  Verb = "register"
-	Triage    Verb = "triage"
-	Move      Verb = "move"
-	Discharge Verb = "discharge"
-	Allergy   Verb = "allergy"
-	Vitals    Verb = "vitals"
-	Note      Verb = "note"
-	Order     Verb = "order"
-	Stop      Verb = "stop"
-	Dose      Verb = "dose"
-	Merge     Verb = "merge"
-	Correct   Verb = "correct"
-	Receive   Verb = "blood_receive"
-	HandOver  Verb = "blood_handover"
-	Discard   Verb = "blood_discard"
-	Transfuse Verb = "transfusion"
+	Register   Verb = "register"
+	Triage     Verb = "triage"
+	Move       Verb = "move"
+	Discharge  Verb = "discharge"
+	Allergy    Verb = "allergy"
+	Vitals     Verb = "vitals"
+	Note       Verb = "note"
+	Order      Verb = "order"
+	Stop       Verb = "stop"
+	Dose       Verb = "dose"
+	Merge      Verb = "merge"
+	Correct    Verb = "correct"
+	SplitOff   Verb = "split"
+	Tourniquet Verb = "tourniquet"
+	Release    Verb = "release"
+	Drink      Verb = "fluid_balance"
+	Receive    Verb = "blood_receive"
+	HandOver   Verb = "blood_handover"
+	Discard    Verb = "blood_discard"
+	Transfuse  Verb = "transfusion"
 )
 
 // A Shape says when an order's doses are wanted.
@@ -88,10 +92,13 @@ type Act struct {
 	Arrives bool `json:"arrives,omitempty"`
 	// Mistake marks a record of something that did not happen. A later act corrects it.
 	Mistake bool `json:"mistake,omitempty"`
+	// Astray is another patient's wristband, on which the act was typed in place of Band. A later act splits it off.
+	Astray string `json:"astray,omitempty"`
 
-	// Of is the order of a dose or a stop, or the target of a correction.
+	// Of is the order of a dose or a stop, the tourniquet that is released, or the target of a correction or a split.
 	Of int `json:"of,omitempty"`
-	// What is the triage category, the outcome, the allergen, the drug, a unit's group, or the wristband that a merge keeps.
+	// What is the triage category, the outcome, the allergen, the drug, a unit's group, "shocked" vital signs,
+	// or the wristband that a merge keeps.
 	What     string `json:"what,omitempty"`
 	Ward     string `json:"ward,omitempty"`
 	Bed      string `json:"bed,omitempty"`

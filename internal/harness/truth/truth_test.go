@@ -14,7 +14,9 @@ func TestEveryAnswerIsRightOrVisiblyInDoubt(t *testing.T) {
 	const sites, storiesOnEach = 8, 40
 	var total Verdict
 	for site := range uint64(sites) {
-		total.Add(Play(t, Sites(site*storiesOnSite, storiesOnEach)[0], Options{}))
+		for _, respelt := range []bool{false, true} {
+			total.Add(Play(t, Sites(site*storiesOnSite, storiesOnEach)[0], Options{Respelt: respelt}))
+		}
 	}
 	for _, finding := range total.Findings {
 		t.Error(finding)
@@ -55,6 +57,10 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"the list drops allergies, and raises an alert", apiBoard, `"allergies":\[\{[^\]]*\]`, `"to_sort":[{}]`, "API board: allergies"},
 		{"a dose is due at the wrong time", apiChart, `"due_at":180`, `"due_at":179`, "API chart: when a dose is due: scheduled"},
 		{"a hazard is left off the app's board", appBoard, `"hazards"`, `"others"`, "app board: hazards of blood"},
+		{"a split is ignored", "write", `"kind":"split"`, `"kind":"note"`, "API chart: an open order is listed"},
+		{"a flag is left off the app's board", appBoard, `"flag"`, `"other"`, "app board: flag"},
+		{"the summary lacks a tourniquet", appPaper, `"tourniquet"`, `"other"`, "summary: tourniquets"},
+		{"the balance is ten times too high", appFluids, `"in":(\d+)`, `"in":${1}0`, "fluid balance: fluids in"},
 		{"a used unit stays in stock", bloodList, `"transfused"`, `"in_stock"`, "list of blood: a unit is in stock"},
 		{"the report misses discharges", dailyReport, `"code":"36"`, `"code":"37"`, "daily report: arrivals and outcomes"},
 		{"the export has the wrong outcome", patientsFile, `,home,`, `,left,`, "patients export: outcome"},

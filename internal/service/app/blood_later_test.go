@@ -13,7 +13,7 @@ func TestBloodThatIsWrittenUpLaterIsJudgedByItsOwnTime(t *testing.T) {
 	a := newOffline(t)
 	left := now() - (6 * time.Hour).Milliseconds()
 	a.write("P", "register", `"body":{"blood_group":"O-"}`)
-	a.writeUnit(donation, "blood_receive", fmt.Sprintf(`{"group":"O-","at":%d}`, left-time.Hour.Milliseconds()))
+	a.writeUnit(donation, "blood_receive", fmt.Sprintf(`{"expires":"2999-01-01","group":"O-","at":%d}`, left-time.Hour.Milliseconds()))
 	a.writeUnit(donation, "blood_handover", fmt.Sprintf(`{"to":"theatre","at":%d}`, left))
 	for _, use := range []string{`"number":"` + donation + `","moving":"back"`, `"number":"` + donation + `H","patient":"P"`} {
 		for at, want := range map[int64]int{0: 1, left + (20 * time.Minute).Milliseconds(): 0} {

@@ -34,13 +34,13 @@ func (a offline) checks(code, use, key, warning string) {
 func TestAUnitReceivedWithNoCodeIsFoundByItsLabel(t *testing.T) {
 	const giving, guess = `"patient":"P"`, "taken to be " + donation + " (O- red cells)"
 	a := newOffline(t)
-	receipt := a.writeUnit(donation, "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	receipt := a.writeUnit(donation, "blood_receive", `{"expires":"2999-01-01","group":"O-","product":"red_cells"}`)
 	a.write("P", "register", `"body":{"blood_group":"O-"}`)
 	a.checks("", giving, donation, "")
 	a.checks("E0336V00", giving, donation+"-E0336V00", guess)
 	a.checks("E0701V00", `"receiving":true,"product":"plasma"`, donation+"-E0701V00", "")
 
-	a.writeUnit(donation+"-E0701V00", "blood_receive", `{"group":"O-","product":"plasma"}`)
+	a.writeUnit(donation+"-E0701V00", "blood_receive", `{"expires":"2999-01-01","group":"O-","product":"plasma"}`)
 	a.checks("E0701V00", giving, donation+"-E0701V00", "")
 	a.checks("E0336V00", giving, donation+"-E0336V00", guess)
 	a.checks("", giving, donation, "Give its product code")
@@ -51,7 +51,7 @@ func TestAUnitReceivedWithNoCodeIsFoundByItsLabel(t *testing.T) {
 
 func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
 	a, others := newOffline(t), clinictest.New()
-	others.Write(1, donation, "blood_receive", `{"group":"AB+","product":"red_cells"}`)
+	others.Write(1, donation, "blood_receive", `{"expires":"2999-01-01","group":"AB+","product":"red_cells"}`)
 	item := runstore.Item{Span: others.Entries[0].Position.Span(), Parts: run.Whole}
 	a.files().FileItem(item, others.Entries, now(), func(*event.Entry, int) bool { return false })
 	a.checks("", `"receiving":true`, donation, "was received already")
@@ -70,7 +70,7 @@ func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
 	a := newOffline(t)
 	a.write("P", "register", `"body":{"name":"Imani","blood_group":"O-"}`)
 	a.write("P", "transfusion", fmt.Sprintf(`"also":[{"type":"blood_unit","key":%q}],"body":{}`, donation))
-	a.writeUnit(donation+"-E0336V00", "blood_receive", `{"group":"A+","product":"red_cells"}`)
+	a.writeUnit(donation+"-E0336V00", "blood_receive", `{"expires":"2999-01-01","group":"A+","product":"red_cells"}`)
 	a.settle()
 	if inbox := ask[[]Notice](a, "inbox", "null"); len(inbox) != 1 || !strings.Contains(english.Of(inbox[0].Text), "Not compatible") {
 		t.Errorf("the inbox is %+v", inbox)

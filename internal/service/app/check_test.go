@@ -104,7 +104,7 @@ func (s *testSite) newcomer() offline {
 
 func (s *testSite) useAUnit() {
 	s.write(patient("P-1"), "register", `{"ward":"A","blood_group":"A+"}`)
-	s.write(unit(redCells), "blood_receive", `{"group":"A+","product":"red_cells"}`)
+	s.write(unit(redCells), "blood_receive", `{"expires":"2999-01-01","group":"A+","product":"red_cells"}`)
 	s.write(patient("P-1"), "transfusion", `{"reaction":"a rash"}`, unit(redCells))
 	s.write(patient("P-1"), "discharge", `{"outcome":"home"}`)
 }
@@ -173,7 +173,7 @@ func TestAFormSaysThatThePhoneIsBehindOnWhatItIsCheckedAgainst(t *testing.T) {
 		s := newTestSite(t, 64)
 		a := s.enrol("nurse", "A")
 		s.write(patient("P-1"), "register", `{"ward":"A","blood_group":"A+"}`)
-		s.write(unit(redCells), "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		s.write(unit(redCells), "blood_receive", `{"expires":"2999-01-01","group":"A+","product":"red_cells"}`)
 		a.use(listHolds, onScreen)
 		s.stop()
 		a.use(time.Second, onScreen)

@@ -28,7 +28,7 @@ var currentFields = map[string][]string{
 
 // isMeasurement reports whether a record only says what was measured. It then counts as the receiver's own, with all its fields.
 func isMeasurement(r *record.Record) bool {
-	return r.Kind == record.KindVitals || r.Kind == flowsheet.KindFluids || flowsheet.IsResult(r)
+	return r.Kind == record.KindVitals || r.Kind == record.KindFluids || flowsheet.IsResult(r)
 }
 
 // An Intake is what taking a referral in would do, or has done.

@@ -20,11 +20,12 @@ import (
 )
 
 var (
-	first  = flag.Uint64("first", 1, "the first seed")
-	count  = flag.Int("n", 100_000, "how many stories to play")
-	draw   = flag.Uint64("draw", 0, "print the story of this seed")
-	shrink = flag.Uint64("shrink", 0, "print the least of this seed's story that fails in the same way, and log it")
-	replay = flag.String("replay", "", "play the story in this file, and log each write")
+	first   = flag.Uint64("first", 1, "the first seed")
+	count   = flag.Int("n", 100_000, "how many stories to play")
+	draw    = flag.Uint64("draw", 0, "print the story of this seed")
+	shrink  = flag.Uint64("shrink", 0, "print the least of this seed's story that fails in the same way, and log it")
+	respelt = flag.Bool("respelt", false, "type every name in capitals, and every amount in Arabic digits")
+	replay  = flag.String("replay", "", "play the story in this file, and log each write")
 )
 
 // The simulated clock is that of testing/synctest, which runs only under a test.
@@ -40,7 +41,7 @@ func run(t *testing.T) {
 		fmt.Println(truth.Draw(*draw))
 		os.Exit(0) // before the test's own last line, so that the output can be replayed
 	case *shrink != 0:
-		story := truth.Shrink(t, truth.Draw(*shrink), truth.Options{})
+		story := truth.Shrink(t, truth.Draw(*shrink), truth.Options{Respelt: *respelt})
 		fmt.Println(story)
 		logged(t, story)
 		os.Exit(0)
@@ -58,7 +59,7 @@ func run(t *testing.T) {
 
 func logged(t *testing.T, story truth.Story) {
 	fmt.Fprintf(os.Stderr, "%+v\n", truth.ConditionsOf(story.Seed))
-	for _, finding := range truth.Play(t, []truth.Story{story}, truth.Options{Log: os.Stderr}).Findings {
+	for _, finding := range truth.Play(t, []truth.Story{story}, truth.Options{Log: os.Stderr, Respelt: *respelt}).Findings {
 		fmt.Fprintln(os.Stderr, finding)
 		t.Fail()
 	}
@@ -73,7 +74,7 @@ func soak(t *testing.T) {
 	for _, stories := range truth.Sites(*first, *count) {
 		sites.Go(func() error {
 			t.Run(fmt.Sprint("from seed ", stories[0].Seed), func(t *testing.T) {
-				verdict := truth.Play(t, stories, truth.Options{})
+				verdict := truth.Play(t, stories, truth.Options{Respelt: *respelt})
 				mu.Lock()
 				defer mu.Unlock()
 				total.Add(verdict)
@@ -106,5 +107,5 @@ func summarise(total truth.Verdict) {
 	}
 	fmt.Printf("%d of %d stories had a wrong answer that was not marked.\n", len(total.Findings), total.Stories)
 	fmt.Printf("%d of %d answers differed from the truth and were marked.\n", total.Doubted, total.Answers)
-	fmt.Printf("%d of %d stories in the app, with no outage and no slip, needed sorting.\n", total.ToSort, total.Plain)
+	fmt.Printf("%d of %d stories in the app, with no outage and no slip, needed sorting. They ended with %d alerts.\n", total.ToSort, total.Plain, total.Alerts)
 }
