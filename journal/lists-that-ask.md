@@ -36,6 +36,6 @@ Charts read a bare date in the site's zone, but they do not read a time with no 
 ## What it costs
 
 Odd cells that the patterns happened to read rightly, such as `Wound discharge: yes` or a note of two lines with `1,000 ml`, now raise a question. Every such case is still tested, with an operator who answers truthfully.
-A death is still missed if it is in a sentence under a heading that says nothing of status or leaving, such as Notes.
+A death in a sentence under a heading such as Notes was missed until [R33](bugs/R33-M15-what-lists-passed-over.md) was fixed.
 
 Two samples of patients were saved again in 129 ways. None was misread silently. In a list of staff with no headings, a title or a total is taken for a phone, which the preview shows before any slip is made.

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -78,11 +76,14 @@ func carerListCommand(verb, short string, act func(*cobra.Command, *control.Clie
 	cmd := &cobra.Command{
 		Use: verb + " --data DIR [--file FILE] [NAME...]", Short: short,
 		RunE: func(cmd *cobra.Command, names []string) error {
-			carers, err := carersIn(file)
+			carers, err := carersIn(cmd, file)
 			if err != nil {
 				return err
 			}
 			for _, name := range names {
+				if err := enrolment.CheckBareName(name); err != nil && verb == "add" {
+					return err
+				}
 				carers = append(carers, enrolment.Carer{Name: name})
 			}
 			return change(cmd, dir, func(_ context.Context, c *control.Client) error { return act(cmd, c, carers) })
@@ -93,22 +94,21 @@ func carerListCommand(verb, short string, act func(*cobra.Command, *control.Clie
 	return cmd
 }
 
-func carersIn(file string) ([]enrolment.Carer, error) {
+func carersIn(cmd *cobra.Command, file string) ([]enrolment.Carer, error) {
 	if file == "" {
 		return nil, nil
 	}
 	const longest = 4 << 20
-	in, err := os.Open(file)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	text, err := io.ReadAll(io.LimitReader(in, longest+1))
+	text, err := startOfFile(file, longest+1)
 	switch {
 	case err != nil:
 		return nil, err
 	case len(text) > longest:
 		return nil, fmt.Errorf("%s is over 4 MiB, which is too long for a list of carers", file)
 	}
-	return enrolment.ReadCarers(text)
+	list, err := enrolment.ReadCarers(text)
+	for _, note := range list.Notes {
+		tell(cmd, "%s", note)
+	}
+	return list.Carers, err
 }

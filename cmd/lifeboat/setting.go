@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -46,31 +47,31 @@ func newZoneCommand() *cobra.Command {
 
 func newDrugsCommand() *cobra.Command {
 	return newTableCommand(roster.SettingDrugs, "the site's own drugs, with their other names and maximum doses", "drugs",
-		drugs.EmptySiteTable, (*control.Client).SetDrugs)
+		drugs.EmptySiteTable)
 }
 
 func newDrugClassesCommand() *cobra.Command {
 	return newTableCommand(roster.SettingDrugClasses, "the table by which an allergy warns of other drugs in its class", "classes",
-		drugs.DefaultClasses, (*control.Client).SetDrugClasses)
+		drugs.DefaultClasses)
 }
 
 func newScoresCommand() *cobra.Command {
 	return newTableCommand(roster.SettingScores, "the early warning scores that flag patients on the boards", "scores",
-		earlywarning.DefaultTable, (*control.Client).SetScores)
+		earlywarning.DefaultTable)
 }
 
 func newBedsCommand() *cobra.Command {
 	return newTableCommand(roster.SettingBeds, "the list of each ward's beds, from which the app counts those that are free", "beds",
-		surge.EmptyBedTable, (*control.Client).SetBeds)
+		surge.EmptyBedTable)
 }
 
 func newReportItemsCommand() *cobra.Command {
 	return newTableCommand(roster.SettingReportItems, "the daily report's items, and so the ticks on the app's forms", "items",
-		daily.DefaultItems, (*control.Client).SetReportItems)
+		daily.DefaultItems)
 }
 
 // newTableCommand shows or replaces a setting that is a file of text.
-func newTableCommand(name, about, rows, otherwise string, set func(*control.Client, context.Context, string) error) *cobra.Command {
+func newTableCommand(name, about, rows, otherwise string) *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   name + " --data DIR [FILE]",
@@ -80,18 +81,28 @@ func newTableCommand(name, about, rows, otherwise string, set func(*control.Clie
 			if len(args) == 0 {
 				return showSetting(cmd, dir, name, otherwise)
 			}
-			table, err := os.ReadFile(args[0])
+			table, err := startOfFile(args[0], control.LongestTableFile+1)
 			if err != nil {
 				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirmAct(cmd, c, set(c, ctx, string(table)), "The site now uses the %s in %s.", rows, args[0])
+				return confirmAct(cmd, c, c.SetTable(ctx, name, table), "The site now uses the %s in %s.", rows, args[0])
 			})
 		},
 	}
 	serverDataFlag(cmd, &dir)
 	stoppedKitFlag(cmd)
 	return cmd
+}
+
+// startOfFile reads at most some bytes of a file.
+func startOfFile(name string, most int64) ([]byte, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, most))
 }
 
 func newAbsentAfterCommand() *cobra.Command {

@@ -161,7 +161,7 @@
 
 /** @typedef {{kind: string, author: string, time: string, written_off?: boolean}} Hole */
 
-/** @typedef {{line: number, name: string, ward: string, problem?: string}} ListedPhone */
+/** @typedef {{line: number, name: string, ward: string, role?: string, problem?: string}} ListedPhone */
 
 /** @typedef {{url: string, qr_png: string}} Link */
 

@@ -23,7 +23,7 @@ const (
 )
 
 // tagForm allows a language, a script and a region, which every browser accepts.
-var tagForm = regexp.MustCompile(`^[a-z]{2,3}(-[A-Z][a-z]{3})?(-[A-Z]{2})?$`)
+var tagForm = regexp.MustCompile(`^[a-z]{2,3}(-[A-Z][a-z]{3})?(-[A-Z]{2}|-[0-9]{3})?$`)
 
 // CheckTag refuses what is not the tag of a language.
 func CheckTag(tag string) error {

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"lifeboat/internal/clinic/words"
 )
 
 // DefaultItems follows the WHO's EMT Minimum Data Set.
@@ -62,11 +64,7 @@ type Item struct {
 // ParseItems reads a table in the form of DefaultItems.
 func ParseItems(table string) (items []Item, _ error) {
 	group := ""
-	for i, line := range strings.Split(strings.TrimPrefix(table, "\ufeff"), "\n") {
-		line = strings.TrimSpace(line)
-		if line == "" || line[0] == '#' {
-			continue
-		}
+	for number, line := range words.TableLines(table) {
 		if title, isGroup := strings.CutSuffix(line, ":"); isGroup {
 			group = title
 			continue
@@ -76,7 +74,7 @@ func ParseItems(table string) (items []Item, _ error) {
 			err = errors.New("an earlier item has this code")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 		item.Group = group
 		items = append(items, item)

@@ -23,11 +23,13 @@ type limit struct {
 // parseLimit reads one of a site's maximums, such as "10 mg", "0.2 mg/kg IV" or "4 g/day".
 func parseLimit(written string) (limit, error) {
 	l := limit{source: phrase.Label("limit.site", written)}
-	rest := strings.ToLower(written)
+	rest := spacedSlash.Replace(strings.Join(strings.Fields(strings.ToLower(written)), " "))
 	if i := strings.LastIndexByte(rest, ' '); i > 0 && routeCodes[rest[i+1:]] != "" {
 		l.route, rest = routeCodes[rest[i+1:]], strings.TrimSpace(rest[:i])
 	}
-	rest, l.daily = strings.CutSuffix(rest, "/day")
+	if i := strings.LastIndexByte(rest, '/'); i > 0 && slices.Contains(wordsForADay, strings.ReplaceAll(words.Fold(rest[i+1:]), " ", "")) {
+		rest, l.daily = rest[:i], true
+	}
 	rest, l.perKg = strings.CutSuffix(rest, "/kg")
 	if doubt := words.Ambiguity(rest); doubt != "" {
 		return l, phrase.Error("number.chooseOne", "doubt", doubt)
@@ -198,3 +200,9 @@ func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phras
 	}
 	return notes
 }
+
+// The ways of writing a maximum's "/kg" and "/day".
+var (
+	spacedSlash  = strings.NewReplacer(" / ", "/", " /", "/", "/ ", "/", " per ", "/", " par ", "/", " por ", "/", " in 24", "/24")
+	wordsForADay = folded("day", "d", "24h", "24hr", "24hrs", "24hours", "jour", "j", "día", "يوم", "добу")
+)

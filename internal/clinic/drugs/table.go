@@ -82,7 +82,7 @@ func (t *Table) HasClasses() bool { return len(t.classes) > 0 }
 // eachLine reads the lines that are neither blank nor comments.
 func eachLine(text string, read func(line string) error) error {
 	for number, line := range words.TableLines(text) {
-		if err := read(line); err != nil {
+		if err := read(line); err != nil && !words.MayBeUnchecked(text) { // or no chart would open
 			return phrase.Error("table.line", "number", number, "problem", phrase.OfError(err))
 		}
 	}

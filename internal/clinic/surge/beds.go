@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"lifeboat/internal/clinic"
@@ -47,8 +46,9 @@ func BedOf(s clinic.Summary) stays.Place {
 	return BedKey(place.Ward, place.Bed)
 }
 
-// ParseBeds reads a table of beds, or says what is wrong with it.
-func ParseBeds(table string) (wards []Ward, err error) {
+// ParseBeds reads a table of beds, or says what is wrong with it. If it is only unclear, the wards come with the error,
+// since an earlier release may have stored it.
+func ParseBeds(table string) (wards []Ward, unclear error) {
 	listed := map[stays.Place]bool{}
 	for number, line := range words.TableLines(table) {
 		name, items, _ := strings.Cut(line, ":")
@@ -72,25 +72,9 @@ func ParseBeds(table string) (wards []Ward, err error) {
 			return nil, fmt.Errorf("line %d: give each ward one line, with its name and its beds, such as “A: 1-20”", number)
 		}
 		wards = append(wards, ward)
+		if doubt := ward.doubt(items); doubt != "" && unclear == nil {
+			unclear = fmt.Errorf("line %d: %s", number, doubt)
+		}
 	}
-	return wards, nil
-}
-
-// bedsIn reads a rising range, such as "1-20", "01-20", "B1-4" or "B1-B4". Anything else is one bed's name.
-func bedsIn(item string) (beds []string) {
-	if item == "" {
-		return nil
-	}
-	start, end, _ := strings.Cut(strings.ReplaceAll(item, "–", "-"), "-")
-	start = strings.TrimSpace(start)
-	prefix := strings.TrimRight(start, words.Digits)
-	first, firstErr := strconv.Atoi(start[len(prefix):])
-	last, lastErr := strconv.Atoi(strings.TrimPrefix(strings.TrimSpace(end), prefix))
-	if firstErr != nil || lastErr != nil || last <= first {
-		return []string{item}
-	}
-	for i := range min(last-first, mostBeds) + 1 {
-		beds = append(beds, fmt.Sprintf("%s%0*d", prefix, len(start)-len(prefix), first+i))
-	}
-	return beds
+	return wards, unclear
 }

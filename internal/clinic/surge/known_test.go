@@ -26,12 +26,3 @@ func TestAPatientInABedOfAWardWithNoPhoneWaitsForNone(t *testing.T) {
 	}
 	knownbug.Expect(t, "X19", len(o.Waiting) == 0, "the patient has bed 1, and is waiting for a bed")
 }
-
-func TestAListOfBedsIsReadAsMeantOrRefused(t *testing.T) {
-	for _, list := range []string{"A: 1 to 20", "A: 20 beds", "A: A-01 - A-20", "A: 1-20 (men)", `"A: 1-19, 20"`} {
-		t.Run(list, func(t *testing.T) {
-			wards, err := surge.ParseBeds(list)
-			knownbug.Expect(t, "Z9", err != nil || wards[0].Name == "A" && len(wards[0].Beds) == 20, "it is read as %v", wards)
-		})
-	}
-}

@@ -13,14 +13,14 @@ import (
 
 func TestTablesOfBeds(t *testing.T) {
 	for table, want := range map[string]string{
-		surge.EmptyBedTable:             "<nil>",
-		"\ufeffA: 1-3, 08 – 10;\r\n":    "A [1 2 3 08 09 10] <nil>",
-		"ICU: I1-I2, cot 1-2, 3-1, x-y": "ICU [I1 I2 cot 1 cot 2 3-1 x-y] <nil>",
-		"ب: ١-٢، ٥":                     "ب [1 2 5] <nil>",
-		"A: 1-3, 3":                     "line 1: bed 3 is listed twice",
-		"A: 1\nward a: 2":               "line 2: give each ward one line",
-		"A 1-20":                        "line 1: give each ward one line",
-		"A: 0-9223372036854775807":      "at most 10000 beds",
+		surge.EmptyBedTable:                   "<nil>",
+		"\ufeffA: 1-3, 08 – 10;\r\n":          "A [1 2 3 08 09 10] <nil>",
+		"ICU: I1-I2, cot 1-2, 3-1, side-room": "ICU [I1 I2 cot 1 cot 2 3-1 side-room] <nil>",
+		"ب: ١-٢، ٥":                           "ب [1 2 5] <nil>",
+		"A: 1-3, 3":                           "line 1: bed 3 is listed twice",
+		"A: 1\nward a: 2":                     "line 2: give each ward one line",
+		"A 1-20":                              "line 1: give each ward one line",
+		"A: 0-9223372036854775807":            "at most 10000 beds",
 	} {
 		wards, err := surge.ParseBeds(table)
 		got := ""

@@ -55,14 +55,14 @@ func readCarerList(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	carers, err := enrolment.ReadCarers(text)
+	list, err := enrolment.ReadCarers(text)
 	if err == nil {
-		err = enrolment.CheckCarers(carers)
+		err = enrolment.CheckCarers(list.Carers)
 	}
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}
-	return reply.JSON(w, http.StatusOK, map[string][]enrolment.Carer{"carers": carers})
+	return reply.JSON(w, http.StatusOK, list)
 }
 
 func (a *api) removeCarers(w http.ResponseWriter, r *http.Request) error {

@@ -141,8 +141,9 @@ func (a *api) setReportItems(w http.ResponseWriter, r *http.Request) error {
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
-	if err := control.CheckReportItems(in.Table); err != nil {
+	table, err := control.ReadTable(roster.SettingReportItems, []byte(in.Table))
+	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}
-	return a.act(w, r, func(s *server.Server) error { return s.Set(roster.SettingReportItems, in.Table) })
+	return a.act(w, r, func(s *server.Server) error { return s.Set(roster.SettingReportItems, table) })
 }

@@ -390,6 +390,7 @@ paths:
                         line: { type: integer }
                         name: { type: string }
                         ward: { type: string }
+                        role: { type: string, enum: [carer, reader, holder] }
                         problem: { type: string }
         default: { $ref: "#/components/responses/Refusal" }
 
@@ -815,7 +816,12 @@ paths:
       responses:
         "200":
           description: The carers
-          content: { application/json: { schema: { $ref: "#/components/schemas/Carers" } } }
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Carers"
+                  - { type: object, properties: { notes: { $ref: "#/components/schemas/Texts" } } }
         default: { $ref: "#/components/responses/Refusal" }
 
   /carer-removals:

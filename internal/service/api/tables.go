@@ -17,14 +17,13 @@ import (
 type siteTable struct {
 	setting   string
 	otherwise string // what a site that has not set it is shown
-	check     func(string) error
 }
 
 var (
-	siteDrugs   = siteTable{roster.SettingDrugs, drugs.EmptySiteTable, control.CheckDrugs}
-	drugClasses = siteTable{roster.SettingDrugClasses, drugs.DefaultClasses, control.CheckDrugClasses}
-	scores      = siteTable{roster.SettingScores, earlywarning.DefaultTable, control.CheckScores}
-	beds        = siteTable{roster.SettingBeds, surge.EmptyBedTable, control.CheckBeds}
+	siteDrugs   = siteTable{roster.SettingDrugs, drugs.EmptySiteTable}
+	drugClasses = siteTable{roster.SettingDrugClasses, drugs.DefaultClasses}
+	scores      = siteTable{roster.SettingScores, earlywarning.DefaultTable}
+	beds        = siteTable{roster.SettingBeds, surge.EmptyBedTable}
 )
 
 type siteTableText struct {
@@ -50,9 +49,10 @@ func (a *api) setSiteTable(t siteTable) reply.Handler {
 		if in.Table == nil {
 			return reply.Errorf(http.StatusBadRequest, "give the text as table")
 		}
-		if err := t.check(*in.Table); err != nil {
+		table, err := control.ReadTable(t.setting, []byte(*in.Table))
+		if err != nil {
 			return reply.With(http.StatusBadRequest, err)
 		}
-		return a.act(w, r, func(s *server.Server) error { return s.Set(t.setting, *in.Table) })
+		return a.act(w, r, func(s *server.Server) error { return s.Set(t.setting, table) })
 	}
 }

@@ -9,11 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
-	"unicode/utf8"
 
-	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/cases"
 )
@@ -120,22 +117,4 @@ func DescribeReport(report cases.Report) string {
 		line += "; the day is not over"
 	}
 	return line
-}
-
-// CheckReportItems says what is wrong with a table of the daily report's items, if anything.
-func CheckReportItems(table string) error {
-	if !utf8.ValidString(table) {
-		return errors.New("the table is not UTF-8 text; save it as UTF-8")
-	}
-	_, err := daily.ParseItems(table)
-	return err
-}
-
-// SetReportItems replaces the daily report's items, and so the ticks on every phone's forms.
-func (c *Client) SetReportItems(ctx context.Context, table string) error {
-	if err := CheckReportItems(table); err != nil {
-		return err
-	}
-	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingReportItems, Value: table})
-	return err
 }

@@ -1,19 +1,12 @@
 package control
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
-	"unicode/utf8"
 
-	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/clinic/earlywarning"
-	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/zones"
 )
 
@@ -45,79 +38,6 @@ func (c *Client) SetZone(ctx context.Context, name string) error {
 		return err
 	}
 	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingZone, Value: name})
-	return err
-}
-
-// CheckDrugs says what is wrong with a site's own table of drugs, if anything.
-func CheckDrugs(table string) error {
-	_, err := drugs.ParseTable(table, "")
-	return cmp.Or(checkTableText(table), english.Error(err))
-}
-
-// CheckDrugClasses says what is wrong with a table of classes of drug, if anything.
-func CheckDrugClasses(table string) error {
-	parsed, err := drugs.ParseTable("", table)
-	if err == nil && (table == "" || !parsed.HasClasses()) {
-		err = errors.New("the table has no classes")
-	}
-	return cmp.Or(checkTableText(table), english.Error(err))
-}
-
-func checkTableText(table string) error {
-	switch {
-	case !utf8.ValidString(table):
-		return errors.New("the table is not UTF-8 text; save it as UTF-8")
-	case len(table) > roster.MaxSetting:
-		return fmt.Errorf("the table has %d bytes, and may have at most %d", len(table), roster.MaxSetting)
-	}
-	return nil
-}
-
-// SetDrugs replaces the site's own drugs, with their other names and maximum doses.
-func (c *Client) SetDrugs(ctx context.Context, table string) error {
-	if err := CheckDrugs(table); err != nil {
-		return err
-	}
-	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugs, Value: table})
-	return err
-}
-
-// SetDrugClasses replaces the table by which allergies are matched to drugs.
-func (c *Client) SetDrugClasses(ctx context.Context, table string) error {
-	if err := CheckDrugClasses(table); err != nil {
-		return err
-	}
-	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugClasses, Value: table})
-	return err
-}
-
-// CheckScores says what is wrong with a table of early warning scores, if anything.
-func CheckScores(table string) error {
-	_, err := earlywarning.ParseTable(table)
-	return cmp.Or(checkTableText(table), err)
-}
-
-// SetScores replaces the early warning scores that flag patients on the boards.
-func (c *Client) SetScores(ctx context.Context, table string) error {
-	if err := CheckScores(table); err != nil {
-		return err
-	}
-	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingScores, Value: table})
-	return err
-}
-
-// CheckBeds says what is wrong with a table of beds, if anything.
-func CheckBeds(table string) error {
-	_, err := surge.ParseBeds(table)
-	return cmp.Or(checkTableText(table), err)
-}
-
-// SetBeds replaces the list of each ward's beds.
-func (c *Client) SetBeds(ctx context.Context, table string) error {
-	if err := CheckBeds(table); err != nil {
-		return err
-	}
-	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingBeds, Value: table})
 	return err
 }
 

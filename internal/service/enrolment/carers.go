@@ -10,6 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/sheet"
 )
@@ -22,8 +23,8 @@ const (
 )
 
 var (
-	pinHeading = regexp.MustCompile(`(?i)^pin\W*$`)
-	pinDigits  = regexp.MustCompile(`^[0-9]{4,12}$`)
+	pinInName = regexp.MustCompile(`\pN{4}|\pN{3} \pN{3}`)
+	pinDigits = regexp.MustCompile(`^[0-9]{4,12}$`)
 )
 
 // A Carer is a person to put on the roster. A PIN is drawn for one who has none.
@@ -32,31 +33,79 @@ type Carer struct {
 	PIN  string `json:"pin"`
 }
 
+// A CarerList is what was understood of a text.
+type CarerList struct {
+	Carers []Carer  `json:"carers"`
+	Notes  []string `json:"notes,omitempty"` // what was left out
+}
+
 // ReadCarers reads a name from each line. Under headings it takes the columns for names and any that is headed PIN.
 // With no headings, the first column is the name and the second the PIN.
-func ReadCarers(text []byte) (carers []Carer, err error) {
+func ReadCarers(text []byte) (list CarerList, _ error) {
 	interview := sheet.NewInterview(nil)
 	rows, err := readRows(text, interview)
 	if err != nil {
-		return nil, err
+		return list, err
 	}
 	if interview.Waiting() {
-		return nil, fmt.Errorf("the list is unclear, so correct it and try again: %s", interview.Questions()[0].Text)
+		return list, fmt.Errorf("the list is unclear, so correct it and try again: %s", interview.Questions()[0].Text)
 	}
-	columns, pinColumn := layout{names: []int{0}}, 1
-	if i := slices.IndexFunc(rows, func(r sheet.Row) bool { return len(layoutUnder(r).names) > 0 }); i >= 0 {
-		columns, pinColumn = layoutUnder(rows[i]), slices.IndexFunc(rows[i].Cells, pinHeading.MatchString)
+	columns, err := layoutOfCarers(rows)
+	if err != nil {
+		return list, err
 	}
+	list.Notes = columns.notes
 	for _, row := range columns.body(rows) {
-		if len(row.Cells) > max(columns.width, pinColumn+1) {
-			return nil, fmt.Errorf(`line %d has too many columns; put a name that has a comma in quotation marks, and head the columns "Name" and "PIN"`, row.Line)
+		read := columns.phoneIn(row)
+		carer := Carer{Name: read.Name, PIN: row.Cell(columns.pin)}
+		switch headed := columns.heading.Line != 0 && columns.pin >= 0; {
+		case len(row.Cells) > columns.width:
+			err = fmt.Errorf(`line %d has too many columns; put a name that has a comma in quotation marks, and head the columns "Name" and "PIN"`, row.Line)
+		case read.Problem != "":
+			err = fmt.Errorf("line %d: %s", row.Line, read.Problem)
+		case !headed && carer.PIN == "" && CheckBareName(carer.Name) != nil:
+			err = fmt.Errorf("line %d: %w", row.Line, CheckBareName(carer.Name))
 		}
-		carers = append(carers, Carer{Name: columns.phoneIn(row).Name, PIN: row.Cell(pinColumn)})
+		if err != nil {
+			return CarerList{}, err
+		}
+		list.Carers = append(list.Carers, carer)
 	}
-	return carers, nil
+	return list, nil
 }
 
-// CheckCarers tidies the spaces in each name, and says why the list cannot be used, if it cannot.
+func layoutOfCarers(rows []sheet.Row) (layout, error) {
+	l := layout{names: []int{0}, pin: 1, width: 2}
+	if i := slices.IndexFunc(rows, func(r sheet.Row) bool { return len(layoutUnder(r).names) > 0 }); i >= 0 {
+		if l = layoutUnder(rows[i]); i > 0 {
+			l.notes = []string{fmt.Sprintf("What comes before the headings on line %d is left out.", l.heading.Line)}
+		}
+	} else if len(rows) > 0 && otherHeading.MatchString(rows[0].Cell(0)) {
+		l = layoutUnder(rows[0])
+		l.names = []int{0}
+	}
+	l.ward, l.role = -1, -1
+	if _, repeated := secondTableIn(l.heading); repeated != "" && !wardHeading.MatchString(repeated) {
+		return l, fmt.Errorf("line %d: the heading %q, or one like it, comes twice; put all the carers in one table", l.heading.Line, repeated)
+	}
+	if i := slices.IndexFunc(l.heading.Cells, vagueHeading.MatchString); i >= 0 && l.pin < 0 {
+		return l, fmt.Errorf(`line %d: if the column %.40q has PINs, head it "PIN"; if not, take it out`, l.heading.Line, l.heading.Cell(i))
+	}
+	if unused := l.unused(rows, l.pin); unused != "" {
+		l.notes = append(l.notes, unused)
+	}
+	return l, nil
+}
+
+// CheckBareName refuses a name that came with no PIN and seems to have one in it, since every phone shows the names.
+func CheckBareName(name string) error {
+	if pinInName.MatchString(name) {
+		return fmt.Errorf(`the name %.80q may have a PIN in it; in a list, put a comma before a PIN, or head the columns "Name" and "PIN"`, name)
+	}
+	return nil
+}
+
+// CheckCarers tidies each name and PIN, and says why the list cannot be used, if it cannot.
 func CheckCarers(carers []Carer) error {
 	if len(carers) == 0 || len(carers) > MostCarers {
 		return fmt.Errorf("list 1 to %d carers", MostCarers)
@@ -65,6 +114,7 @@ func CheckCarers(carers []Carer) error {
 	for i := range carers {
 		c := &carers[i]
 		c.Name = strings.Join(strings.Fields(c.Name), " ")
+		c.PIN = strings.TrimFunc(words.PlainDigits(c.PIN), func(r rune) bool { return r == '\'' || unicode.Is(unicode.Cf, r) })
 		switch {
 		case c.Name == "":
 			return fmt.Errorf("carer %d of the list has no name", i+1)

@@ -26,6 +26,8 @@ type Phone struct {
 	Line int    `json:"line"`
 	Name string `json:"name"`
 	Ward string `json:"ward"`
+	// Role is set if the list gives one, and otherwise the operator chooses.
+	Role string `json:"role,omitempty"`
 	// Problem, if set, is why this one cannot be made. It does not stop the others.
 	Problem string `json:"problem,omitempty"`
 }
@@ -59,7 +61,12 @@ func Read(text []byte, answers sheet.Answers) (List, error) {
 func (l *List) addTable(rows []sheet.Row) {
 	layout := findLayout(rows)
 	l.Notes = append(l.Notes, layout.notes...)
-	for _, r := range layout.body(rows) {
+	body := layout.body(rows)
+	if i := slices.IndexFunc(body, func(r sheet.Row) bool { return r.Cell(layout.role) != "" && layout.phoneIn(r).Role == "" }); i >= 0 {
+		l.Notes = append(l.Notes, fmt.Sprintf("Line %d: %.40q is not carer, reader or holder. Such a phone gets the role that you choose here.",
+			body[i].Line, body[i].Cell(layout.role)))
+	}
+	for _, r := range body {
 		if len(l.Phones) > MostPhones {
 			return
 		}

@@ -57,7 +57,7 @@ func TestWhatIsDoubtfulIsNamedAndStopsNothingElse(t *testing.T) {
 		"red 1-501":                  "list 1 to 500 phones",
 		"Name,Ward\n":                "list 1 to 500 phones",
 		"a,1\n\"b,2\nc,3":            "line 2 has a quotation mark that is never closed",
-		"Zo\xe9,1":                   `the list is not UTF-8 text; save it as "CSV UTF-8", or copy the cells and paste them`,
+		"Zo\xe9,1":                   `line 1: the list is not UTF-8 text; save it as "CSV UTF-8" or as UTF-8 text, or copy it and paste it`,
 	} {
 		if got := read(text); got != want {
 			t.Errorf("%q: got %s", text, got)
@@ -92,10 +92,11 @@ func TestOneTableOfStaffIsToldFromTwo(t *testing.T) {
 	}
 	for _, headings := range []string{
 		"Staff,Ward,Staff,Ward", "Phone,Ward,Phone,Ward", "Name,Ward,Full name,Ward", "Name,Ward,Name:,Ward:",
-		"Employee,Ward,Employee,Ward", "Staff,Ward,Name,Ward", "Name,Ward,Staff,Ward",
+		"Employee,Ward,Employee,Ward", "Staff,Ward,Name,Ward", "Name,Ward,Staff,Ward", "Name,Ward,Nom,Service",
 	} {
 		stories = append(stories, story{headings + "\nLu,A,Mo,B", "two-tables", "Lu@A / Mo@B"})
 	}
+	stories = append(stories, story{"Name,Ward,الاسم,القسم\nLu,A,لو,أ", "one-table", "Lu لو@A"})
 	for _, s := range stories {
 		if got := read(s.text); strings.Count(got, "waits for an answer") != strings.Count(got, "@") {
 			t.Errorf("with no answer, %q gives %s", s.text, got)
@@ -113,7 +114,6 @@ func TestOneTableOfStaffIsToldFromTwo(t *testing.T) {
 		"Staff,Ward,Phone,Department\nLu,A,555,Surgery":  "Lu@A",
 		"Phone,Ward,Phone\nred,A,555":                    "red@A",
 		"Name,Ward,Ward,Staff\nLu,A,North,nurse":         "Lu@A",
-		"Name,Ward,الاسم,القسم\nLu,A,لو,أ":               "Lu لو@A",
 		"Staff,Department,Name,Unit\nnurse,Surgery,Lu,3": "Lu@Surgery",
 	} {
 		if got := read(text); got != want {

@@ -7,6 +7,8 @@ import (
 	"lifeboat/internal/service/sheet"
 )
 
+const commas = ",،，"
+
 var quoted = regexp.MustCompile(`"[^"\n]*"`)
 
 func readRows(data []byte, interview *sheet.Interview) ([]sheet.Row, error) {
@@ -14,7 +16,16 @@ func readRows(data []byte, interview *sheet.Interview) ([]sheet.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sheet.Rows(text, separatorOf(text), interview)
+	separator := separatorOf(text)
+	lines := strings.Split(text, "\n")
+	for i, line := range lines { // whoever changes keyboards for a name changes commas too
+		if !strings.ContainsAny(line, string(separator)+`"`) && strings.ContainsRune(commas, separator) {
+			for _, comma := range commas {
+				lines[i] = strings.ReplaceAll(lines[i], string(comma), string(separator))
+			}
+		}
+	}
+	return sheet.Rows(strings.Join(lines, "\n"), separator, interview)
 }
 
 // separatorOf picks the separator that is on the most lines. A name may have a comma, but seldom a semicolon and

@@ -26,7 +26,7 @@ func splitTables(rows []sheet.Row, interview *sheet.Interview) (tables [][]sheet
 		passed += start
 		answer := interview.Ask(sheet.Question{
 			ID: fmt.Sprintf("table-%d", passed+1), Choices: []string{oneTable, twoTables},
-			Text: fmt.Sprintf("The heading %q comes twice. Is this one table, or does a second one begin at column %d?", heading, passed+1),
+			Text: fmt.Sprintf("The heading %q, or one like it, comes twice. Is this one table, or does a second one begin at column %d?", heading, passed+1),
 		})
 		if answer != twoTables {
 			return append(tables, rows)
@@ -42,10 +42,17 @@ func secondTableIn(headings sheet.Row) (start int, repeated string) {
 	margin := slices.IndexFunc(headings.Cells, func(cell string) bool { return cell != "" })
 	lastAt := map[string]int{}
 	for column, heading := range headings.Cells {
-		if !nameHeading.MatchString(heading) && !partHeading.MatchString(heading) && !wardHeading.MatchString(heading) {
+		var plain string
+		switch {
+		case nameHeading.MatchString(heading):
+			plain = "name"
+		case pinHeading.MatchString(heading):
+			plain = "pin"
+		case partHeading.MatchString(heading) || wardHeading.MatchString(heading):
+			plain = strings.ToLower(strings.TrimRight(heading, " :.*"))
+		default:
 			continue
 		}
-		plain := strings.ToLower(strings.TrimRight(heading, " :.*"))
 		if earlier, again := lastAt[plain]; again && column > earlier+1 {
 			return margin + column - earlier, heading
 		}

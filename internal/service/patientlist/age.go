@@ -25,9 +25,20 @@ var (
 // readAge keeps a word such as "adult". It refuses numbers that are no age, which are usually another column's.
 func readAge(cell string) (string, error) {
 	if _, ok := identity.YearsOf(cell); !ok && strings.ContainsFunc(cell, unicode.IsDigit) {
-		return "", fmt.Errorf(`%q is not an age such as 34 or "6 months"`, cell)
+		return "", notAnAge(cell)
 	}
 	return cell, nil
+}
+
+func notAnAge(cell string) error {
+	return fmt.Errorf(`%q is not an age such as 34 or "6 months"`, cell)
+}
+
+// isAge reports whether a cell has a number or a word that tells of an age, however roughly.
+func isAge(cell string) bool {
+	_, exact := identity.YearsOf(cell)
+	_, rough := identity.RoughYearsOf(cell)
+	return exact || rough || slices.Contains(phrases("child, teenager, adolescent, enfant, nino, nina, adolescente, طفل, طفله, дитина"), words.Fold(cell))
 }
 
 // unitWord gives a unit as a chart reads it: "months" for a form's "Month(s)".

@@ -1,14 +1,19 @@
 package patientlist
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
@@ -39,6 +44,8 @@ func (p *Patient) compareWith(c chart, ids []event.ID) {
 	// A row that gives its arrival is of the stay that it began. Any other may be of a return.
 	case c.Discharged != "" && (!begun || p.Fields[arrived] == ""):
 		p.refuse("The chart of this wristband says that the patient has left (%s). If they are back, readmit them in the app.", c.Discharged)
+	case begun && len(own) < len(ids) && triaged && !slices.ContainsFunc(others, p.sameTriage):
+		p.refuseFor([]string{triage + " " + p.Fields[triage]})
 	case begun && (len(own) == len(ids) || triaged || c.Discharged != ""): // what staff have changed or struck since is newer
 		if !slices.ContainsFunc(own, func(r *record.Record) bool { return r.Missing }) {
 			p.State = Known
@@ -53,13 +60,21 @@ func (p *Patient) compareWith(c chart, ids []event.ID) {
 	default:
 		p.State = Known
 		if differences := p.differences(c.Case); len(differences) > 0 {
-			p.refuse("This wristband is registered already, and its chart does not have: %s. Check who wears it, and use the app.",
-				strings.Join(differences, ", "))
+			p.refuseFor(differences)
 		}
 	}
 }
 
-// differences lists what a row says of a person and their chart does not. Place and triage move on, and do not count.
+func (p *Patient) refuseFor(differences []string) {
+	p.refuse("This wristband is registered already, and its chart does not have: %s. Check who wears it, and use the app.", strings.Join(differences, ", "))
+}
+
+func (p *Patient) sameTriage(r *record.Record) bool {
+	return r.Kind == record.KindTriage && stays.Category(r) == p.Fields[triage]
+}
+
+// differences lists what a row says and its chart does not. What moves on, as a place or a triage does, need only have been so
+// at some time in this stay.
 func (p *Patient) differences(c clinic.Case) (found []string) {
 	check := func(meaning string, same bool) {
 		if value := p.Fields[meaning]; value != "" && !same {
@@ -71,6 +86,43 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 	check(age, words.Fold(p.Fields[age]) == words.Fold(c.Age))
 	check(born, p.Fields[born] == c.Born)
 	check(bloodGroup, blood.SameGroup(p.Fields[bloodGroup], c.BloodGroup))
+	var stay record.History
+	if len(c.Stays) > 0 {
+		stay = c.Stays[len(c.Stays)-1].Records
+	}
+	ever := func(says func(*record.Record) bool) bool { return slices.ContainsFunc(stay, says) }
+	hasText := func(text, field string) bool {
+		return ever(func(r *record.Record) bool {
+			return strings.Contains(words.Fold("; "+r.Field(field)+"; "), words.Fold("; "+text+"; "))
+		})
+	}
+	row, ward := p.registration(), p.Fields["ward"]
+	check("alias", words.Fold(p.Fields["alias"]) == words.Fold(c.Alias) || hasText(p.Fields["alias"], "alias"))
+	check("complaint", p.Fields["complaint"] == c.Complaint || hasText(p.Fields["complaint"], "complaint"))
+	check("ward", c.InWard(ward) || ever(func(r *record.Record) bool { return stays.SameWard(r.Field("ward"), ward) }))
+	check("bed", ever(func(r *record.Record) bool {
+		return surge.BedKey("", r.Field("bed")) == surge.BedKey("", p.Fields["bed"])
+	}))
+	check(triage, ever(p.sameTriage))
+	check(arrived, slices.ContainsFunc(c.Stays, func(s *stays.Stay) bool {
+		row.Zone = s.Arrival.Zone
+		precision := time.DateOnly
+		if len(p.Fields[arrived]) > len(precision) {
+			precision += " 15:04"
+		}
+		return record.InZone(row.At(), row.Zone).Format(precision) == record.InZone(s.Arrived, row.Zone).Format(precision)
+	}))
+	check(pregnant, p.pregnancyItem == "" || ever(func(r *record.Record) bool {
+		return slices.ContainsFunc(stays.TicksOf(r), func(t stays.Tick) bool { return t.Code() == stays.TicksOf(row)[0].Code() })
+	}))
+	for part := range strings.SplitSeq(p.Fields[note], "; ") {
+		if part != "" && !ofAnExport.MatchString(part) && !hasText(part, note) && !hasText(part, "text") {
+			found = append(found, fmt.Sprintf("the note %.80q", part))
+		}
+	}
+	if len(drugs.Statements(row)) > 0 && len(p.allergies()) == 0 {
+		check(allergies, slices.ContainsFunc(c.Timeline, func(r *record.Record) bool { return drugs.NoKnownAllergies(record.History{r}) }))
+	}
 	for _, listed := range p.allergies() {
 		if !slices.ContainsFunc(c.Allergies, func(a drugs.Allergy) bool { return words.Fold(a.Substance) == words.Fold(listed.Substance) }) {
 			found = append(found, "allergy to "+listed.Substance)
@@ -79,7 +131,12 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 	return found
 }
 
-// allergies are a row's, as its chart would have them.
-func (p *Patient) allergies() []drugs.Allergy {
-	return drugs.Allergies(record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindRegister, Body: p.writes()[0].Body}}))
+// ofAnExport matches what the patients export works out from a chart, and so is no news to it.
+var ofAnExport = regexp.MustCompile(`^(other_wristbands|stays|operations|standing): `)
+
+// registration is a row's, as its chart would have it.
+func (p *Patient) registration() *record.Record {
+	return record.NewRecord(&event.Entry{Event: event.Event{Kind: record.KindRegister, Body: p.writes()[0].Body}})
 }
+
+func (p *Patient) allergies() []drugs.Allergy { return drugs.Allergies(p.registration()) }

@@ -21,11 +21,8 @@ const longestCell = 2000
 
 var (
 	// spoilt is what a spreadsheet leaves of a wristband that is a number, or a formula that failed.
-	spoilt = regexp.MustCompile(`(?i)^(\d[.,]\d+e\+\d+|\de\+\d+|\d+\.0|#+|#[a-z/0]+[!?])$`)
-	// failed is what it leaves of any formula. It must be exact, since "#NOF?" asks about a broken hip.
-	failed    = regexp.MustCompile(`(?i)^(###+|err:\d+|#n/[adv]|#nv|#[¡¿]?(ref|name|value|div/0|num|null|spill|calc|error|nom|nombre|valeur|valor|nul|nulo|wert|bezug)[!?])$`)
+	spoilt    = regexp.MustCompile(`(?i)^(\d[.,]\d+e\+\d+|\de\+\d+|\d+\.0|#+|#[a-z/0]+[!?])$`)
 	wardTitle = regexp.MustCompile(`(?i)^(ward|salle|sala) `)
-	total     = regexp.MustCompile(`(?i)^(grand |sub)?totals?\b`)
 )
 
 // notKnown has the ways of leaving a cell blank, as clinic.Fold gives them.
@@ -99,9 +96,9 @@ func (t table) rowProblem(row sheet.Row) string {
 		return "Its wristband only stands for the one above."
 	case len(band) > event.MaxName:
 		return "Its wristband is too long."
-	case spoilt.MatchString(band) || failed.MatchString(band):
+	case spoilt.MatchString(band) || sheet.IsFailedFormula(band):
 		return fmt.Sprintf("The spreadsheet has changed its wristband to %s. Format that column as text, and type it again.", band)
-	case total.MatchString(filled[0]):
+	case sheet.IsTotal(filled[0]):
 		return "It is a total, not a patient."
 	case len(filled) == 1 && len(t.columns) > 1:
 		return "It has only one cell."
@@ -114,14 +111,20 @@ func (t table) rowProblem(row sheet.Row) string {
 // readCell gives an empty value for a cell that says only that something is not known.
 func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning, value string, err error) {
 	meaning = column.Meaning
-	switch {
-	case len(cell) > longestCell:
+	if len(cell) > longestCell {
 		return meaning, "", fmt.Errorf("it is longer than %d bytes", longestCell)
-	case meaning == "", meaning == status && !failed.MatchString(cell):
+	}
+	if slices.Contains(freeTexts, meaning) && mayTellOfLeaving(cellWords(cell)) {
+		if err := r.checkInCare(column, cell); err != nil {
+			return meaning, "", err
+		}
+	}
+	switch {
+	case meaning == "", meaning == status && !sheet.IsFailedFormula(cell):
 		return note, column.labelled(cell), r.checkInCare(column, cell)
 	case meaning == plainText, meaning == pregnant && !sheet.IsDitto(cell):
 		return note, column.labelled(cell), nil
-	case failed.MatchString(cell):
+	case sheet.IsFailedFormula(cell):
 		return meaning, "", fmt.Errorf("%q is what is left of a formula that failed", cell)
 	case meaning != note && sheet.IsDitto(cell) && (meaning != name || sheet.IsDittoForName(cell)):
 		return meaning, "", dittoError(cell)
@@ -146,6 +149,9 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 		value, err = readAge(cell)
 		if units := r.columnsOf(ageUnit); len(units) > 0 && !isBlank(ageUnit, cellText(row, units[0])) {
 			value, err = readAgeIn(cell, cellText(row, units[0]))
+		}
+		if err == nil && !isAge(value) {
+			return r.settle(column, cell, notAnAge(cell), "infant", "child", "adult")
 		}
 	case ageMonths:
 		meaning = age

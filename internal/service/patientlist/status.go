@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/service/sheet"
 )
 
@@ -90,6 +91,8 @@ func plainStatus(column Column, cell string) string {
 // mayHaveLeft reports whether a cell in a column that is not known is worth a question.
 func mayHaveLeft(column Column, said string) bool {
 	switch {
+	case mayTellOfLeaving(said):
+		return true
 	case asksIfAlive.MatchString(column.subject):
 		return !slices.Contains(yesWords, said)
 	case column.ofLeaving:
@@ -97,7 +100,24 @@ func mayHaveLeft(column Column, said string) bool {
 	case column.ofStatus:
 		return speaksOfLeaving.MatchString(said) || slices.Contains(plainlyLeft, firstWordOfCode(said))
 	}
-	return slices.Contains(plainlyGone, said)
+	return false
+}
+
+// freeTexts are the meanings of the columns in which staff may remark that a patient has died or gone.
+var freeTexts = []string{name, "alias", "complaint", "ward", "bed", allergies, note}
+
+var (
+	tellsOfLeaving = regexp.MustCompile(`(^|[^\pL])(died|dead|death|deceased|passed away|expired|doa|r\.?i\.?p|morgue|mortuary|` +
+		`deces|decedee?|dcd|morte?|fallecid[oa]|fallecio|murio|muert[oae]|defuncion|` +
+		words.Fold("توفي|توفيت|متوفى|متوفي|متوفاة|وفاة|الوفاة|помер|померла|померлий") +
+		`|discharged|absconded|(sent|went|gone) home|left against|transferred out|dad[oa] de alta|egresad[oa])($|[^\pL])`)
+	// ofAWound is where such words are of the living.
+	ofAWound = regexp.MustCompile(`\b(dead (tissue|space|bone|skin|muscle)|not (yet )?discharged|(to|can|may|will) be discharged)\b`)
+)
+
+// mayTellOfLeaving reports whether free text is worth a question. "Mother died" is, since no pattern can say who died.
+func mayTellOfLeaving(said string) bool {
+	return tellsOfLeaving.MatchString(ofAWound.ReplaceAllString(said, ""))
 }
 
 // firstWordOfCode gives "referred" for "referred:msf". It leaves a phrase as it is.

@@ -4,7 +4,6 @@
 package sheet
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -13,15 +12,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 )
 
 // Separators are those that lists come with. The ones that are rarest inside a cell come first.
-const Separators = "\t;|,"
+const Separators = "\t;|,؛；،，"
 
 // A Row is a line of the list that is not blank. Its last cell is not empty.
 type Row struct {
@@ -33,33 +27,10 @@ type Row struct {
 }
 
 var (
-	// lineEnds also drops the byte-order mark that is left inside when files are joined end to end.
-	lineEnds = strings.NewReplacer("\r\n\ufeff", "\n", "\n\ufeff", "\n", "\r\n", "\n", "\r", "\n")
 	// wordy tells a row from a blank line or a ruled one.
-	wordy = regexp.MustCompile(`[\pL\pN]`)
-	// sepLine is how some exports tell Excel their separator.
-	sepLine = regexp.MustCompile(`^sep=.\n`)
-	digits  = regexp.MustCompile(`\pN+`)
-	// workbook is how the files of Excel and LibreOffice begin.
-	workbook = [][]byte{[]byte("PK\x03\x04"), []byte("\xd0\xcf\x11\xe0")}
+	wordy  = regexp.MustCompile(`[\pL\pN]`)
+	digits = regexp.MustCompile(`\pN+`)
 )
-
-const saveAdvice = `save it as "CSV UTF-8", or copy the cells and paste them`
-
-// Text decodes UTF-8, or UTF-16 with its byte-order mark. An older code page is refused: nothing in a file says which
-// one it is, and a wrong guess would misspell names.
-func Text(data []byte) (string, error) {
-	for _, start := range workbook {
-		if bytes.HasPrefix(data, start) {
-			return "", errors.New("the list is a spreadsheet's own file; " + saveAdvice)
-		}
-	}
-	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	if err != nil || !utf8.Valid(data) || bytes.IndexByte(data, 0) >= 0 {
-		return "", errors.New("the list is not UTF-8 text; " + saveAdvice)
-	}
-	return sepLine.ReplaceAllString(lineEnds.Replace(norm.NFC.String(string(data))), "\n"), nil
-}
 
 // The answers to a question about a quotation mark that is closed on a later line.
 const (
@@ -140,7 +111,7 @@ func quoteProblem(source, cell string, separator rune) string {
 	}
 	// Two cells that are each one mark read as a single cell, of all that lies between them.
 	between := string(separator) + "\n"
-	if strings.ContainsRune(cell, separator) && strings.ContainsAny(cell[:1], between) && strings.ContainsAny(cell[len(cell)-1:], between) {
+	if strings.ContainsRune(cell, separator) && strings.TrimLeft(cell, between) != cell && strings.TrimRight(cell, between) != cell {
 		return "a quotation mark that stands for the cell above; write that out"
 	}
 	return ""

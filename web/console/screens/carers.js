@@ -50,7 +50,7 @@ function addCard(add) {
   async function preview() {
     fill(understood);
     const list = await call("POST", "carer-lists", file.files?.[0] ?? new Blob([typed.value]));
-    const { carers } = /** @type {{carers: Carer[]}} */ (list);
+    const { carers, notes = [] } = /** @type {{carers: Carer[], notes?: string[]}} */ (list);
     async function accept() {
       await add(carers);
       typed.value = "";
@@ -59,6 +59,7 @@ function addCard(add) {
     fill(
       understood,
       h("h2", {}, "Is this right?"),
+      notes.map((note) => h("p", { class: "warn" }, note)),
       pinTable(carers, "To be drawn"),
       form(`Add ${count(carers.length, "carer")}`, accept),
     );

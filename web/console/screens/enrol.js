@@ -19,7 +19,7 @@ const invitations = async () =>
 /**
  * Makes a slip for each phone that has no problem, and gives the others, with any that the server refused.
  * @param {ListedPhone[]} phones
- * @param {string} role
+ * @param {string} role For those that the list gives none.
  */
 async function makeSlips(phones, role) {
   const left = [];
@@ -30,7 +30,7 @@ async function makeSlips(phones, role) {
     try {
       if (!problem) {
         const { id, ...join } = /** @type {Link & {id: string}} */ (
-          await call("POST", "invitations", { name, ward, role })
+          await call("POST", "invitations", { name, ward, role: phone.role ?? role })
         );
         remember({ name, ward, id, join, state: "unused" });
       }
@@ -48,11 +48,11 @@ async function makeSlips(phones, role) {
 const phoneTable = (phones) =>
   table(
     ["Line", "Name", "Ward", ""],
-    phones.map(({ line, name, ward, problem }) => [
+    phones.map(({ line, name, ward, role, problem }) => [
       line,
       h("bdi", {}, name),
       ward || h("span", { class: "quiet" }, "Every ward"),
-      problem && h("span", { class: "bad" }, problem),
+      problem ? h("span", { class: "bad" }, problem) : role && `Role: ${role}`,
     ]),
   );
 

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/surge"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/english"
+	"lifeboat/internal/service/sheet"
+)
+
+// LongestTableFile is the most bytes that the longest table takes, in UTF-16 and with a spreadsheet's additions.
+const LongestTableFile = 8 * roster.MaxSetting
+
+// ReadTable gives the text to store for one of the site's tables, as a person has saved or pasted it, or says what is wrong.
+func ReadTable(setting string, file []byte) (table string, err error) {
+	if len(file) > LongestTableFile {
+		return "", fmt.Errorf("the table is too long, and may have at most %d bytes", roster.MaxSetting)
+	}
+	if table, err = sheet.Lines(file); err != nil {
+		return "", err
+	}
+	if len(table) > roster.MaxSetting {
+		return "", fmt.Errorf("the table has %d bytes, and may have at most %d", len(table), roster.MaxSetting)
+	}
+	switch setting {
+	case roster.SettingDrugs:
+		_, err = drugs.ParseTable(table, "")
+	case roster.SettingDrugClasses:
+		err = checkDrugClasses(table)
+	case roster.SettingScores:
+		_, err = earlywarning.ParseTable(table)
+	case roster.SettingBeds:
+		_, err = surge.ParseBeds(table)
+	case roster.SettingReportItems:
+		_, err = daily.ParseItems(table)
+	}
+	return table, english.Error(err)
+}
+
+func checkDrugClasses(table string) error {
+	parsed, err := drugs.ParseTable("", table)
+	if err == nil && (table == "" || !parsed.HasClasses()) {
+		return errors.New("the table has no classes")
+	}
+	return err
+}
+
+// SetTable replaces one of the site's tables with a file's.
+func (c *Client) SetTable(ctx context.Context, setting string, file []byte) error {
+	table, err := ReadTable(setting, file)
+	if err == nil {
+		_, err = setCommand.call(ctx, c, roster.Setting{Name: setting, Value: table})
+	}
+	return err
+}
