@@ -27,6 +27,8 @@ type state struct {
 	dealing      Dealing
 	settings     map[string]string
 	carers       map[string]Carer // by CarerKey
+	everCarers   map[string]bool  // those, and the removed
+	namesakes    []Namesake
 	noteKeys     []NoteKey
 	writtenOff   event.Spans
 	givenUp      event.Spans
@@ -192,6 +194,7 @@ func (r *Roster) admit(m Member) {
 
 // revoke shuts out every line of a phone, and reports whether any was not so already.
 func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
+	r.noteRevoker(c.Revoke, r.logs[at.Term].kit)
 	for i := range r.members {
 		if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
 			m.Revoked = true
