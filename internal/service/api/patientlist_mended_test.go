@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 )
 
 func (s *site) listRows(text string) gjson.Result {
@@ -16,6 +17,7 @@ func (s *site) listRows(text string) gjson.Result {
 func TestAMendedRowIsNeverSaidToBeHereAlready(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
+	check(s.api.do(t.Context(), func(srv *server.Server) { check(srv.Set(roster.SettingZone, "Africa/Nairobi")) }))
 	const list = "Wristband,Alias,Ward,Bed,Triage,Complaint,Admitted,Pregnant,Allergies,Notes,Village\n" +
 		"T-1,Mango,North,12,green,left leg,2026-03-01 14:00,no,,no fever,Kaya\n"
 	s.listRows(list)
