@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 )
 
 func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
@@ -50,4 +51,15 @@ func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
 				[]any{p.Orders[0].RunningSince != 0, p.Orders[0].LastDose != 0, len(p.Alerts)}, []any{c.runs, true, 0})
 		})
 	}
+}
+
+func TestADoseThatFHIRSendsAgainAsAnErrorIsWithdrawn(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P", "register", `{"admit":true}`)
+	order := s.Write(0, "P", "drug_order", `{"drug":"cefazolin","dose":"2 g"}`)
+	for _, status := range []string{"completed", "entered-in-error"} {
+		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","status":%q,"request":{"reference":"MedicationRequest/%s"}}`, status, order)
+	}
+	p := patient(t, s, "P")
+	knownbug.Expect(t, "N770", !p.Orders[0].Completed || len(p.Alerts) > 0, "the dose still counts as given, with no alert")
 }

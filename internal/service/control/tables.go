@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/surge"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/sheet"
@@ -30,6 +33,7 @@ func ReadTable(setting string, file []byte) (table string, err error) {
 	}
 	switch setting {
 	case roster.SettingDrugs:
+		table = words.PlainDigits(table) // or an amount could pass for a name
 		_, err = drugs.ParseTable(table, "")
 	case roster.SettingDrugClasses:
 		err = checkDrugClasses(table)
@@ -43,7 +47,15 @@ func ReadTable(setting string, file []byte) (table string, err error) {
 	return table, english.Error(err)
 }
 
+// otherDivider would make one name of two drugs, which no allergy would match.
+var otherDivider = regexp.MustCompile(`[|:]|[^\s,;] *\t\s*[^\s,;]`)
+
 func checkDrugClasses(table string) error {
+	for number, line := range words.TableLines(table) {
+		if _, members, _ := strings.Cut(line, ":"); otherDivider.MatchString(members) {
+			return fmt.Errorf("line %d: give each class a line, with commas between its drugs", number)
+		}
+	}
 	parsed, err := drugs.ParseTable("", table)
 	if err == nil && (table == "" || !parsed.HasClasses()) {
 		return errors.New("the table has no classes")

@@ -43,6 +43,8 @@ func TestEveryTableReadsAsACleanOneHoweverItWasSaved(t *testing.T) {
 func TestATableOfDrugsIsTakenOrItsFaultIsNamed(t *testing.T) {
 	for file, want := range map[string]string{
 		"morphine | 60 mg / day": "<nil>", "morphine | 60 mg/24h": "<nil>", "morphine | 1 mg per kg per 24 h IV": "<nil>", "morphine | 60 mg/jour": "<nil>",
+		"morphine: Zedorol # ours":       "line 1 has a #",
+		"morphine: ١٠ mg":                "is not a drug's name",
 		"morphine | 60 mg/12h":           "is not a maximum",
 		"# ours\rmorphine | a little":    "ine 2",
 		"morphine\nk\xe9tamine":          "line 2: the list is not UTF-8",
@@ -53,6 +55,14 @@ func TestATableOfDrugsIsTakenOrItsFaultIsNamed(t *testing.T) {
 	} {
 		if _, err := control.ReadTable(roster.SettingDrugs, []byte(file)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.40q gives %v, and not %q", file, err, want)
+		}
+	}
+}
+
+func TestAClassWhoseDrugsWouldRunTogetherIsRefused(t *testing.T) {
+	for _, file := range []string{"opioids:\tmorphine\tfentanyl", "opioids: morphine | fentanyl", "opioids: morphine NSAIDs: ibuprofen", "opioids: morphine # checked"} {
+		if _, err := control.ReadTable(roster.SettingDrugClasses, []byte(file)); !strings.HasPrefix(fmt.Sprint(err), "line 1") {
+			t.Errorf("%q gives %v", file, err)
 		}
 	}
 }

@@ -257,6 +257,7 @@ func foreignBands(s *server.Server, survey Survey, own map[event.PhoneID]bool) (
 func withoutImported(snapshot *server.Snapshot, bands []foreignBand, here map[event.Entity][]event.Entity) (foreign []foreignBand, _ error) {
 	var elsewhere []string
 	read := snapshot.Charts()
+	lacking := snapshot.Standing().Missing > 0 || len(snapshot.WrittenOff()) > 0
 	for _, band := range bands {
 		imported := false
 		for _, chart := range here[band.name] {
@@ -273,6 +274,9 @@ func withoutImported(snapshot *server.Snapshot, bands []foreignBand, here map[ev
 			if err != nil {
 				return nil, err
 			}
+		}
+		if lacking { // the record may be in a page that is known only by its index
+			imported, band.taken = imported || slices.Contains(band.taken, band.First), nil
 		}
 		for _, id := range band.taken {
 			elsewhere = append(elsewhere, id.String())

@@ -47,7 +47,9 @@ var (
 	unseen     = regexp.MustCompile(`[\x{ad}\x{61c}\x{200b}\x{200e}\x{200f}\x{202a}-\x{202e}\x{2060}\x{2066}-\x{2069}\x{feff}]`)
 	oddSpace   = regexp.MustCompile(`\p{Zs}`)
 	quotedLine = regexp.MustCompile(`^\s*"((?:[^"]|"")*)"[\s,;]*$`)
-	plainMarks = strings.NewReplacer("：", ":", "｜", "|", "，", ",", "；", ";", "؛", ";", "\v", "\n", "\f", "\n")
+	// laterComment would become part of the name before it.
+	laterComment = regexp.MustCompile(`\s#\s*\pL[^|]*$`)
+	plainMarks   = strings.NewReplacer("：", ":", "｜", "|", "，", ",", "；", ";", "؛", ";", "\v", "\n", "\f", "\n")
 )
 
 // Lines is Text for a table that has one entry on each line, and comments that start with #. It takes off what a spreadsheet
@@ -69,6 +71,8 @@ func Lines(data []byte) (string, error) {
 			lines[i] = line
 		case strings.HasPrefix(start, `"`):
 			return "", fmt.Errorf("line %d starts with a quotation mark; take the marks out", i+1)
+		case laterComment.MatchString(line):
+			return "", fmt.Errorf("line %d has a # after its start; put a comment on a line of its own", i+1)
 		default:
 			lines[i] = strings.TrimRight(line, " \t,;") // empty cells
 		}

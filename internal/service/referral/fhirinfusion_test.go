@@ -1,0 +1,21 @@
+package referral
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnInfusionThatFHIRHaltedArrivesPaused(t *testing.T) {
+	r, _ := newRegion(t)
+	order := r.write(r.a, "P", "drug_order", `{"drug":"insulin","rate":"6 units/h"}`)
+	for _, status := range []string{"in-progress", "on-hold"} {
+		r.write(r.a, "P", "drug_dose", `{"resourceType":"MedicationAdministration","status":"%s","request":{"reference":"MedicationRequest/%s"}}`, status, order)
+	}
+	r.wait(30 * time.Hour)
+	r.send(r.a, "P", r.b)
+	r.continueOffer(r.b, "P")
+	got := r.b.chart("P").Orders[0]
+	r.b.expect("on arrival", []any{got.RunningSince, got.Withheld != nil, r.b.alerts("P")}, "[0 true []]")
+	r.send(r.b, "P", r.a)
+	r.a.expect("back again", []any{r.a.chart("P").Orders[0].RunningSince, r.a.alerts("P")}, "[0 []]")
+}
