@@ -1,9 +1,11 @@
 package serverhost
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
@@ -39,4 +41,16 @@ func TestASpareWhoseDiskHasHungIsNoSpare(t *testing.T) {
 	defer spare.disk.hang.Unlock()
 	awaitStamp(t, leader.join(leader.URL(), func(string) bool { return true }))
 	eventually(t, "it says so, and is listed no more", func() bool { return spare.Role().DiskError != "" && len(leader.Role().Spares) == 0 })
+}
+
+func TestAMirrorWhoseDiskIsFullSaysSoToAReader(t *testing.T) {
+	t.Parallel()
+	_, mirror, _ := fieldAndHeadquarters(t, true)
+	mirror.disk.full.Store(true)
+	defer mirror.disk.full.Store(false)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := mirror.ReadCopy(ctx, func(MirrorCopy) error { return nil }); !errors.Is(err, ErrDiskFull) {
+		t.Errorf("a reader gets %v", err)
+	}
 }

@@ -1,6 +1,7 @@
 package serverhost
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -73,7 +74,7 @@ func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {
 		current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Connected = p.Synced() })
 	}
 	current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Leaders, _ = p.SiteStanding() })
-	if err := current.mirror.Flush(ctx); err != nil {
+	if err := h.flushCopy(ctx, current.mirror); err != nil {
 		return err
 	}
 	f, err := folder.ReadServer(h.Dir(), func(trust.Server) (unlock.Key, error) { return h.folder.Identity.UnlockKey(), nil })
@@ -86,6 +87,23 @@ func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {
 		return err
 	}
 	return use(held)
+}
+
+// flushCopy waits until a mirror's disk has all that it has been sent, or that disk has failed or hung.
+func (h *Host) flushCopy(ctx context.Context, mirror *phonehost.Host) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	go func() {
+		for wake.After(ctx, reviewEvery) {
+			if err := h.store.failure(); err != nil {
+				fail(err)
+			}
+		}
+	}()
+	if err := mirror.Flush(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // MayLackRevocations reports whether this server's disk may be too old to know of a token's revocation.

@@ -1,10 +1,12 @@
 package rescue
 
 import (
+	"maps"
 	"slices"
 
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
@@ -45,4 +47,22 @@ func notIn(l *ledger.Ledger, entries []event.Entry) []event.Entry {
 		listed[e.ID] = true
 		return again || slices.ContainsFunc(l.Stamps(e.ID), l.Holds)
 	})
+}
+
+// listedForReview is the writes that the roster names as held or void and nobody has given up, but for some that are at hand.
+func (p *Pool) listedForReview(atHand []event.Entry) stretch.Ranges {
+	var listed, have stretch.Ranges
+	ids := slices.Collect(maps.Keys(p.roster.Reviewed()))
+	for _, trace := range p.roster.Traces() {
+		if len(trace.Positions.Minus(p.roster.WrittenOff())) > 0 {
+			ids = append(ids, trace.Events...)
+		}
+	}
+	for _, id := range slices.DeleteFunc(ids, p.roster.Rejected) {
+		listed.Add(id)
+	}
+	for i := range atHand {
+		have.Add(atHand[i].ID)
+	}
+	return listed.Minus(have)
 }

@@ -83,3 +83,29 @@ func TestWritesThatAwaitReviewAreExportedForReviewUnlessTheyWereRejected(t *test
 		t.Errorf("%+v, and for review: %v", history.Report, forReview)
 	}
 }
+
+func TestAWriteThatAwaitsReviewOnAbsentPhonesIsNamedAsMissing(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal", "bea")
+	page := site.Stamp(site.Write(0, "stamped"))
+	awaiting, rejected := site.Write(1, "allergy"), site.Write(1, "false")
+	site.Change(roster.Change{Role: &roster.RoleChange{Phone: awaiting.ID.Phone, Role: roster.RoleReader}})
+	site.Change(roster.Change{Review: &roster.Review{Events: []event.ID{awaiting.ID, rejected.ID}}})
+	site.Change(roster.Change{Reject: []event.ID{rejected.ID}})
+
+	for phone, outbox := range [][]event.Event{nil, {awaiting}} {
+		var pool Pool
+		must(t, pool.Add(phoneOf(site, phone, outbox, page)))
+		history, err := pool.Merge()
+		var out bytes.Buffer
+		must(t, errors.Join(err, history.WriteLines(&out)))
+		var named []event.ID
+		for line, err := range Lines(&out) {
+			if must(t, err); line.locked != nil {
+				named = slices.Collect(line.locked.IDs.All())
+			}
+		}
+		if want := []event.ID{awaiting.ID}[len(outbox):]; !slices.Equal(named, want) {
+			t.Errorf("phone %d's rescue names %v as missing, want %v", phone, named, want)
+		}
+	}
+}

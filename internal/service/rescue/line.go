@@ -33,7 +33,7 @@ func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()))
-	locked := h.Locked
+	locked := h.Locked.Union(h.Unreviewed)
 	if len(locked) > 0 {
 		gaps.Own = append(gaps.Own, standInsFor(locked, h.unsent))
 	}

@@ -15,7 +15,8 @@ import (
 
 // A write whose copies a rescue cannot unlock may never have had a position, and a site knows its gaps by position. So those
 // writes are given the positions of a made-up term, which the rescue's first line lists last among the missing. The line
-// names the writes too, so that a later import which brings them closes the gap.
+// names the writes too, so that a later import which brings them closes the gap. The same goes for a write that awaits review,
+// and that none of the phones has.
 
 // These bound the writes that are named, so that a line stays within event.MaxLine. Any others stay missing.
 const (

@@ -74,6 +74,7 @@ func (p *Pool) Merge() (*History, error) {
 	}
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
+	h.Unreviewed = notHeld(l, p.listedForReview(h.review)).Minus(h.Locked)
 	return h, nil
 }
 

@@ -45,6 +45,8 @@ type Report struct {
 	Missing   event.Spans // known to have been stamped, and on none of these phones
 	// Locked names the writes of absent phones that these carry, and that could not be unlocked.
 	Locked stretch.Ranges
+	// Unreviewed names the writes that the roster lists for review, and that none of these phones has.
+	Unreviewed stretch.Ranges
 	// Encrypted counts the runs on holders' phones that could not be decrypted.
 	Encrypted int
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
