@@ -119,18 +119,18 @@ func (l *Log) heldBy(h *clients.Client) event.Spans {
 // A Sender sends a message once all that has been stored is on the disk.
 type Sender func(*clients.Session, wire.Message)
 
-// Tend does what is due in an open term. It sends nothing while busy reports true.
-func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Sender) {
+// Tend does what is due in an open term. It sends nothing while busy reports true. The jobs' results go to Finish.
+func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Sender) (jobs []func() Gathered) {
 	if len(l.unnumbered) > 0 && now >= l.storeAt {
 		l.storeAt = now + storeEvery
 		l.Store(term)
 	}
 	if now < l.tendAt {
-		return
+		return nil
 	}
 	l.tendAt, l.restUntil = now+tendEvery, now+tendEvery
 	if busy() {
-		return
+		return nil
 	}
 	l.restUntil = now + min(tendEvery, time.Duration(len(l.clients.All))*restPerClient)
 	sessions := slices.DeleteFunc(l.clients.Seated(), func(c *clients.Session) bool {
@@ -138,9 +138,10 @@ func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Se
 	})
 	l.fetch(now, sessions, send)
 	l.recount(now)
-	l.spread(sessions, send)
+	jobs = l.spread(sessions)
 	l.tellSafe(sessions, send)
 	l.askForEntries(now, sessions, send)
+	return jobs
 }
 
 // fetch asks one client at a time for what the server lacks.
@@ -165,21 +166,18 @@ func (l *Log) fetch(now time.Duration, sessions []*clients.Session, send Sender)
 }
 
 // spread sends mirrors all that they lack, and phones what they lack of their blocks.
-func (l *Log) spread(sessions []*clients.Session, send Sender) {
+func (l *Log) spread(sessions []*clients.Session) (jobs []func() Gathered) {
 	owed := l.owedToPhones()
-	sent := 0
 	for _, c := range sessions {
 		if c.Client.Mirror != nil && c.Fenced {
 			owed[c.Client] = l.shelf().Held().Minus(l.peers.Of(c.Client).held)
 		}
-		if k := l.links.Of(c); len(owed[c.Client]) > 0 && !k.sending && !k.full && sent < mostSent {
-			sent++
-			segments := l.shelf().Gather(owed[c.Client], wire.LogBatchBytes) // there are none while the disk's reads fail
-			if k.sending = len(segments) > 0; k.sending {
-				send(c, &wire.LogSegments{Segments: segments})
-			}
+		if k := l.links.Of(c); len(owed[c.Client]) > 0 && !k.sending && !k.full && len(jobs) < mostSent {
+			k.sending = true
+			jobs = append(jobs, l.gather(c, owed[c.Client], wire.LogBatchBytes))
 		}
 	}
+	return jobs
 }
 
 // askForEntries lets waiting phones send more.

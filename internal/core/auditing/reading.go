@@ -59,5 +59,7 @@ func (r *Reading) Each(visit func([]access.Entry)) (unreadable event.Spans) {
 	return unreadable
 }
 
-// Recheck drops the segments of some entries if they are damaged, so that they are fetched again.
-func (l *Log) Recheck(unreadable event.Spans) { l.shelf().Gather(unreadable, math.MaxInt) }
+// Recheck returns a job that looks for damage in the segments of some entries. Its result goes to Finish.
+func (l *Log) Recheck(unreadable event.Spans) func() Gathered {
+	return l.gather(nil, unreadable, math.MaxInt)
+}

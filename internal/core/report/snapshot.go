@@ -96,6 +96,9 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 // Standing is the site's.
 func (s *Snapshot) Standing() Standing { return s.standing }
 
+// AddException adds one to the standing. It must be called before the snapshot is shared.
+func (s *Snapshot) AddException(text string) { s.standing.Except = append(s.standing.Except, text) }
+
 // Awaiting says whether history is still being gathered, and gives the standing's Silences.
 func (s *Snapshot) Awaiting() (rebuilding bool, silences []silence.Silence) {
 	return s.standing.State == Rebuilding, s.standing.Silences

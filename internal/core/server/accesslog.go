@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/auditing"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/access"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -19,7 +20,17 @@ func (s *Server) loadAccessLog() {
 }
 
 func (s *Server) tendAccessLog() {
-	s.accessLog.Tend(s.now.Mono, s.terms.Open(), func() bool { return s.routineMustWait() || s.rebuilding() }, s.send)
+	for _, job := range s.accessLog.Tend(s.now.Mono, s.terms.Open(), func() bool { return s.routineMustWait() || s.rebuilding() }, s.send) {
+		start(s, job)
+	}
+}
+
+func (s *Server) onLogGathered(g auditing.Gathered) {
+	s.accessLog.Finish(g, func(c *session, m wire.Message) {
+		if s.sessions[c.Conn] == c && !c.Client.Member.Revoked {
+			s.send(c, m)
+		}
+	})
 }
 
 // OnBehalfOf runs a request of a token or a command. Whatever f reads or changes is logged under that name.
@@ -72,7 +83,7 @@ func (s *Server) logSlip(slip Slip) {
 func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read() }
 
 // RecheckAccessLog takes a reader's word that some entries could not be read.
-func (s *Server) RecheckAccessLog(unreadable event.Spans) { s.accessLog.Recheck(unreadable) }
+func (s *Server) RecheckAccessLog(unreadable event.Spans) { start(s, s.accessLog.Recheck(unreadable)) }
 
 // PhonesAway names the phones that the site expects, and that are not connected.
 func (s *Server) PhonesAway() []string {

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 
+	"lifeboat/internal/core/auditing"
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
@@ -69,6 +70,8 @@ func (s *Server) onResult(result any) {
 		start(s, s.rebuild.salvager.Open(r))
 	case review.Opened:
 		s.onExcludedOpened(r)
+	case auditing.Gathered:
+		s.onLogGathered(r)
 	case lists.Taken:
 		s.reads.lister.Finish(s.now.Mono, r)
 	case keeping.Measured:

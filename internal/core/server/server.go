@@ -118,6 +118,9 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	cfg.Workers = cmp.Or(cfg.Workers, defaultWorkers)
 	cfg.SyncPeriod = cmp.Or(cfg.SyncPeriod, defaultSyncPeriod)
 	cfg.Random = cmp.Or(cfg.Random, rand.Reader)
+	if cfg.Care != nil {
+		cfg.Care = census.Contained{Care: cfg.Care}
+	}
 	st, err := store.Preload(st, roster.IsKey)
 	if err != nil {
 		return nil, err

@@ -118,19 +118,33 @@ func (s *Shelf) Read(it Item) (Segment, error) {
 
 // Gather reads the segments that have any of some entries, the newest first, until it has about so many bytes.
 // It deletes any that proves damaged, so that another copy is fetched.
-func (s *Shelf) Gather(wanted event.Spans, bytes int) (segments []Segment) {
-	for _, it := range slices.Backward(slices.Clone(s.items)) {
-		if bytes <= 0 || !wanted.Overlaps(it.Span) {
-			continue
-		}
-		switch segment, err := s.Read(it); {
-		case err == nil:
-			segments = append(segments, segment)
-			bytes -= it.Size
-		case !errors.Is(err, store.ErrUnreadable):
-			s.remove(func(other Item) bool { return other == it })
-			s.recount()
-		}
-	}
+func (s *Shelf) Gather(wanted event.Spans, bytes int) []Segment {
+	segments, damaged := s.Gatherer(wanted, bytes)()
+	s.Drop(damaged)
 	return segments
+}
+
+// Gatherer returns the reading of Gather, which is safe on any goroutine. The caller must Drop what it finds damaged.
+func (s *Shelf) Gatherer(wanted event.Spans, bytes int) func() (segments []Segment, damaged []Item) {
+	items := slices.DeleteFunc(slices.Clone(s.items), func(it Item) bool { return !wanted.Overlaps(it.Span) })
+	return func() (segments []Segment, damaged []Item) {
+		for i := len(items) - 1; i >= 0 && bytes > 0; i-- {
+			switch segment, err := s.Read(items[i]); {
+			case err == nil:
+				segments = append(segments, segment)
+				bytes -= items[i].Size
+			case !errors.Is(err, store.ErrUnreadable):
+				damaged = append(damaged, items[i])
+			}
+		}
+		return segments, damaged
+	}
+}
+
+// Drop deletes some segments, if they are still here.
+func (s *Shelf) Drop(items []Item) {
+	if len(items) > 0 {
+		s.remove(func(it Item) bool { return slices.Contains(items, it) })
+		s.recount()
+	}
 }

@@ -36,6 +36,7 @@ type Map struct {
 	changes map[string][]byte // a nil value is a deletion
 	ordered []pair            // the changes in order of key, or nil if that is out of date
 	unsaved int
+	damage  error // that a Save has met, perhaps in a block that no reader wants
 }
 
 // A manifest lists a map's tables. Replacing its file is what makes a Save take effect.
@@ -91,8 +92,11 @@ func (m *Map) Put(key string, value []byte) {
 // Delete removes a key.
 func (m *Map) Delete(key string) { m.Put(key, nil) }
 
-// Get returns a key's value, or nil if it has none.
+// Get returns a key's value, or nil if it has none. Once a Save has met damage, it fails until the map is cleared.
 func (m *Map) Get(key string) ([]byte, error) {
+	if m.damage != nil {
+		return nil, m.damage
+	}
 	if value, changed := m.changes[key]; changed {
 		return value, nil
 	}
@@ -110,15 +114,18 @@ func (m *Map) Unsaved() int { return m.unsaved }
 // Clear empties the map. Like any change, that reaches the disk at the next Save.
 func (m *Map) Clear() {
 	m.retired = append(m.retired, m.tables...)
-	m.tables = nil
+	m.tables, m.damage = nil, nil
 	m.forgetChanges()
 }
 
 func (m *Map) forgetChanges() { m.changes, m.ordered, m.unsaved = map[string][]byte{}, nil, 0 }
 
-// Save writes the changes, and a note of the owner's, as one step. After an error the map reads as it did before.
+// Save writes the changes, and a note of the owner's, as one step. After any error but ErrDamaged, the map reads as it did before.
 func (m *Map) Save(note []byte) error {
 	if err := m.writeChanges(); err != nil {
+		if errors.Is(err, ErrDamaged) {
+			m.damage = err
+		}
 		return err
 	}
 	saved := manifest{Written: m.written, Note: note}

@@ -135,3 +135,24 @@ func TestDamageIsReportedAndNeverReturned(t *testing.T) {
 		t.Error("no damage was met")
 	}
 }
+
+func TestDamageThatOnlyASaveMeetsIsGivenToTheNextReader(t *testing.T) {
+	files := memstore.NewFileCache()
+	m, _ := Open(files, "m")
+	m.Put("old", []byte("value"))
+	if err := m.Save(nil); err != nil {
+		t.Fatal(err)
+	}
+	m, _ = Open(files, "m")
+	files.Delete("m-1")
+	m.Put("new", make([]byte, 1000))
+	errSave := m.Save(nil)
+	if _, err := m.Get("new"); !errors.Is(errSave, ErrDamaged) || !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the save gave %v, and the next read %v", errSave, err)
+	}
+	m.Clear()
+	m.Put("new", []byte("value"))
+	if _, err := m.Get("new"); errors.Join(err, m.Save(nil)) != nil {
+		t.Error("a cleared map still fails")
+	}
+}

@@ -1,6 +1,7 @@
 package serverhost
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -34,6 +35,7 @@ type core struct {
 	running sync.WaitGroup
 	callers otherReleases
 	relays  relays
+	turns   turnWatch
 	// transferring is set while the server has long messages on the air, for which a rehearsal makes way.
 	transferring atomic.Bool
 	hooks
@@ -94,25 +96,42 @@ func (c *core) feed(f func(*server.Server)) {
 }
 
 // peek has f called once all that has been stamped is committed, and waits for it.
-func (c *core) peek(f func(*server.Server)) error {
-	return c.await(func(s *server.Server) {
+func (c *core) peek(ctx context.Context, f func(*server.Server)) error {
+	return c.await(ctx, func(s *server.Server) {
 		s.Commit()
 		f(s)
 	})
 }
 
-// await is feed, and waits for f.
-func (c *core) await(f func(*server.Server)) error {
+// await is feed, and waits for f. It gives up about a second after ctx has ended or the loop has hung, and f is then never
+// called. Once f has been called, it gives up only if f itself hangs.
+func (c *core) await(ctx context.Context, f func(*server.Server)) error {
+	var claimed atomic.Bool // by the loop to call f, or by the caller to withdraw it
 	done := make(chan struct{})
-	c.feed(func(s *server.Server) {
-		f(s)
-		close(done)
-	})
-	select {
-	case <-done:
-		return nil
-	case <-c.stopped:
-		return ErrUnavailable
+	input := func(s *server.Server) {
+		if !claimed.Swap(true) {
+			f(s)
+			close(done)
+		}
+	}
+	inputs := c.inputs
+	// One look is not enough to give up on, since the whole process may have been frozen.
+	for overdue := false; ; {
+		select {
+		case inputs <- input:
+			inputs = nil
+		case <-done:
+			return nil
+		case <-c.stopped:
+			return ErrUnavailable
+		case <-time.After(giveUpEvery):
+			hung := c.turns.over(hungAfter)
+			late := hung != nil || ctx.Err() != nil
+			if overdue && late && (!claimed.Swap(true) || hung != nil) {
+				return cmp.Or(hung, c.turns.over(stuckAfter), ctx.Err())
+			}
+			overdue = late
+		}
 	}
 }
 
@@ -122,7 +141,7 @@ func (c *core) do(ctx context.Context, f func(*server.Server)) error {
 		return err
 	}
 	barrier := make(chan error, 1)
-	err := c.peek(func(s *server.Server) {
+	err := c.peek(ctx, func(s *server.Server) {
 		f(s)
 		c.barriers = append(c.barriers, barrier)
 	})
@@ -143,7 +162,7 @@ func (c *core) do(ctx context.Context, f func(*server.Server)) error {
 func (c *core) serve(conn transport.Link) {
 	defer conn.Close()
 	var id server.Conn
-	err := c.await(func(s *server.Server) {
+	err := c.await(context.Background(), func(s *server.Server) {
 		c.lastConn++
 		id = c.lastConn
 		c.links[id] = sendqueue.New(conn)

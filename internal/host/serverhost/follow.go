@@ -92,10 +92,8 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 	defer mirror.Close()
 	defer h.setRole(role{})
 
-	for wake.After(ctx, reviewEvery) {
-		if done(spare, &heard) {
-			break
-		}
+	for finished := false; !finished && wake.After(ctx, reviewEvery); {
+		h.spareTurns.run(func() { finished = done(spare, &heard) })
 	}
 	return nil
 }

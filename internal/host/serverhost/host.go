@@ -114,6 +114,7 @@ type Host struct {
 	restart    context.CancelCauseFunc
 	// serverRevoked is set before anything is sent that follows a server's revocation.
 	serverRevoked atomic.Bool
+	spareTurns    turnWatch           // a spare's reviews, which wait for its engine
 	readingCopy   *semaphore.Weighted // see ReadCopy
 
 	mu      sync.Mutex
@@ -231,7 +232,7 @@ func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
 	if err != nil {
 		return err
 	}
-	return c.peek(forCaller(ctx, f))
+	return c.peek(ctx, forCaller(ctx, f))
 }
 
 // Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.

@@ -26,7 +26,7 @@ func (h *Host) mindKey(ctx context.Context) {
 	failing := false
 	for running := true; running; {
 		running = wake.After(ctx, reviewEvery) // a standby's trial may end before the first review, so there is a last one
-		err := h.reviewKey()
+		err := h.reviewKey(ctx)
 		if err != nil && !failing {
 			h.cfg.Log.Error("cannot change where the key to the disk is kept; trying again", "error", err)
 		}
@@ -40,11 +40,11 @@ func (h *Host) mindKey(ctx context.Context) {
 
 // reviewKey locks the disk as tightly as the phones allow. A leader judges that, and any other server goes by its leader.
 // A lock is loosened only where a restart would otherwise need a person with the kit.
-func (h *Host) reviewKey() error {
+func (h *Host) reviewKey(ctx context.Context) error {
 	wanted := h.folder.Lock()
 	switch current, _ := h.currentRole(); {
 	case current.core != nil:
-		_ = current.core.peek(func(s *server.Server) { // if the lead has just ended, nothing is known and nothing changes
+		_ = current.core.peek(ctx, func(s *server.Server) { // if the lead has just ended, nothing is known and nothing changes
 			wanted = h.nextLock(s.DiskLock(), s.Roster())
 		})
 	case current.mirror != nil:

@@ -44,12 +44,12 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	for wake.After(ctx, reviewEvery) {
 		if time.Since(protectionAt) >= protectionEvery {
 			protectionAt = time.Now()
-			h.reviewProtection(c, progress.waitingFor)
+			h.reviewProtection(ctx, c, progress.waitingFor)
 		}
 		var term event.Term
 		var leader peer.Sighting
 		var outranked bool
-		_ = c.peek(func(s *server.Server) { // the core stops only when this returns
+		_ = c.peek(ctx, func(s *server.Server) { // if it is stuck, nothing changes
 			term = s.Term()
 			h.heed(s.Roster())
 			leader, outranked = h.outrankedBy(c.standing())
@@ -116,7 +116,7 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 		}
 	}
 	if current.core == nil || current.core.do(ctx, answer) != nil {
-		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.store.failure() != nil, Lock: h.folder.Lock()}
+		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.Fault() != nil, Lock: h.folder.Lock()}
 	}
 	return standing
 }

@@ -1,6 +1,7 @@
 package serverhost
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,7 +89,7 @@ func (g safeguards) judge() Protection {
 
 // reviewProtection judges the leader's protection afresh, and has its pings carry the result. It is told why a blank
 // server still has no roster, if that is known.
-func (h *Host) reviewProtection(c *core, waitingFor string) {
+func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string) {
 	g := safeguards{usb: h.copyStatus(), lock: h.folder.Lock()}
 	g.free, g.total = diskSpace(h.Dir())
 	var spareSeen time.Time
@@ -102,7 +103,7 @@ func (h *Host) reviewProtection(c *core, waitingFor string) {
 	if spareSeen.After(alone) {
 		alone = spareSeen
 	}
-	_ = c.peek(func(s *server.Server) { // the core stops only when its lead ends
+	_ = c.peek(ctx, func(s *server.Server) { // if it is stuck, the last judgement stands
 		g.standbys = s.Standbys()
 		g.rebuilding = s.Gathering()
 		if !alone.IsZero() {

@@ -14,9 +14,9 @@ func (c *core) pump(ctx context.Context) {
 	defer c.dropLinks()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	turn := c.turn
-	if turn == nil {
-		turn = func(work func()) { work() }
+	turn := c.turns.run
+	if c.turn != nil {
+		turn = func(work func()) { c.turns.run(func() { c.turn(work) }) }
 	}
 	var waiting []server.Job
 	for ctx.Err() == nil {

@@ -171,7 +171,7 @@ func (h *Host) rehearseInParts(ctx context.Context, sample bool) (Rehearsal, err
 func savedOf(ctx context.Context, live *core, result *Rehearsal) (saved event.Spans, err error) {
 	for began := time.Now(); ; {
 		var rebuilding bool
-		err = live.peek(func(s *server.Server) {
+		err = live.peek(ctx, func(s *server.Server) {
 			saved, result.NotYetSaved = s.Saved()
 			rebuilding = s.Fetching()
 			result.Time = s.Time().UTC().Truncate(time.Second)
@@ -205,7 +205,7 @@ func (h *Host) sampleDaily(ctx context.Context) {
 		}
 		var now time.Time
 		var phones int
-		err := current.core.peek(func(s *server.Server) {
+		err := current.core.peek(ctx, func(s *server.Server) {
 			now = s.Time()
 			phones = len(s.Connected())
 		})

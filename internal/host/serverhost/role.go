@@ -200,8 +200,9 @@ func (h *Host) Role() Role {
 	current, _ := h.currentRole()
 	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus(), KeyOnDisk: h.folder.KeyOnDisk()}
 	r.OldKitOpensDisk = h.earlierKitOpensDisk()
-	if err := h.store.failure(); err != nil {
-		r.DiskError = err.Error()
+	fault := h.Fault()
+	if fault != nil {
+		r.DiskError = fault.Error()
 	}
 	if current.standby != nil {
 		r.Standby = h.standbyStatus()
@@ -211,7 +212,10 @@ func (h *Host) Role() Role {
 	if current.mirror != nil {
 		r.Spare = true
 		r.Following = current.following
-		r.Copy = copyOf(current.mirror)
+		r.Copy = &Copy{}
+		if !errors.Is(fault, ErrStuck) {
+			r.Copy = copyOf(current.mirror)
+		}
 		return r
 	}
 	if p := h.protection.Load(); p != nil {

@@ -26,7 +26,7 @@ func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)
 	current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} })
 	switch {
 	case current.core != nil:
-		return current.core.await(func(s *server.Server) { f(s.Roster(), s.Time()) })
+		return current.core.await(ctx, func(s *server.Server) { f(s.Roster(), s.Time()) })
 	case current.mirror != nil:
 		current.mirror.Do(func(p *phone.Phone, now clock.Now) { f(p.Roster(), time.UnixMilli(now.Wall)) })
 	case current.standby != nil:
@@ -36,9 +36,9 @@ func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)
 }
 
 // GatheringRoster reports whether the server has yet to open its first term, so that more of the roster may be on its way.
-func (h *Host) GatheringRoster() (gathering bool) {
+func (h *Host) GatheringRoster(ctx context.Context) (gathering bool) {
 	if current, _ := h.currentRole(); current.core != nil {
-		_ = current.core.peek(func(s *server.Server) { gathering = s.BeforeFirstTerm() }) // one that has stopped gathers nothing
+		_ = current.core.peek(ctx, func(s *server.Server) { gathering = s.BeforeFirstTerm() }) // one that has stopped gathers nothing
 	}
 	return gathering
 }
@@ -82,10 +82,10 @@ func (h *Host) toldRevoked() bool {
 
 // Shunned reports whether another server has said that this one is revoked, and no phone shows otherwise by talking to it.
 // It then knows of no later revocation or change of kit, so it cannot tell who may read its records.
-func (h *Host) Shunned() bool {
+func (h *Host) Shunned(ctx context.Context) bool {
 	shunned := !h.Locked() && h.toldRevoked()
 	if current, _ := h.currentRole(); shunned && current.core != nil {
-		_ = current.core.peek(func(s *server.Server) { shunned = s.PhonesInTouch() == 0 }) // a core that has stopped has no phones
+		_ = current.core.peek(ctx, func(s *server.Server) { shunned = s.PhonesInTouch() == 0 }) // a core that has stopped has no phones
 	}
 	return shunned
 }

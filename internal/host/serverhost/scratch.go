@@ -65,7 +65,7 @@ func (h *Host) rehearsePart(ctx context.Context, live *core, of event.Spans, res
 	result.Missing += of.Len() - got.Held.Len()
 	result.WaitingForPhones = max(result.WaitingForPhones, got.WaitingForPhones)
 	r.tallyPhones(result)
-	return r.compare(got.Held, result)
+	return r.compare(ctx, got.Held, result)
 }
 
 // fetch returns once the scratch server has all that it can get, and every phone has finished its audit.
@@ -77,7 +77,7 @@ func (r *scratchRebuild) fetch(ctx context.Context, dir string) (got server.Rehe
 		if err := r.invite(ctx); err != nil {
 			return got, err
 		}
-		if err := r.scratch.peek(func(s *server.Server) { got = s.Rehearsed() }); err != nil {
+		if err := r.scratch.peek(ctx, func(s *server.Server) { got = s.Rehearsed() }); err != nil {
 			return got, err
 		}
 		awaited := r.awaitsPhones()
@@ -93,7 +93,7 @@ func (r *scratchRebuild) fetch(ctx context.Context, dir string) (got server.Rehe
 
 // invite brings in each phone that is connected to the real server, whenever it came.
 func (r *scratchRebuild) invite(ctx context.Context) error {
-	return r.live.peek(func(s *server.Server) {
+	return r.live.peek(ctx, func(s *server.Server) {
 		invited := 0
 		for conn, phone := range s.Connected() {
 			earlier := r.relays[conn]
@@ -140,11 +140,11 @@ func (r *scratchRebuild) tallyPhones(result *Rehearsal) {
 }
 
 // compare holds each page that has come back against the real server's. Only now is the real history read.
-func (r *scratchRebuild) compare(held event.Spans, result *Rehearsal) error {
+func (r *scratchRebuild) compare(ctx context.Context, held event.Spans, result *Rehearsal) error {
 	var real, rebuilt *server.Snapshot
 	err := errors.Join(
-		r.live.peek(func(s *server.Server) { real = s.Snapshot() }),
-		r.scratch.peek(func(s *server.Server) { rebuilt = s.Snapshot() }),
+		r.live.peek(ctx, func(s *server.Server) { real = s.Snapshot() }),
+		r.scratch.peek(ctx, func(s *server.Server) { rebuilt = s.Snapshot() }),
 	)
 	if err != nil {
 		return err

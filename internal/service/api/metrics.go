@@ -100,8 +100,8 @@ func count(is bool) int {
 // healthy fails only for a fault of this machine. A spare, or a server that is waiting for phones, is healthy.
 func (a *api) healthy(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Access-Control-Allow-Origin", "*") // for the alarm of an app that was installed from another address
-	if a.host.Role().DiskError != "" {
-		return reply.Errorf(http.StatusServiceUnavailable, "the server cannot write to its disk")
+	if a.host.Fault() != nil {
+		return reply.Errorf(http.StatusServiceUnavailable, "the server cannot write to its disk, or is stuck")
 	}
 	return reply.JSON(w, http.StatusOK, map[string]bool{"healthy": true})
 }
@@ -109,7 +109,7 @@ func (a *api) healthy(w http.ResponseWriter, _ *http.Request) error {
 // ready succeeds while the server takes writes, which it does during a rebuild too.
 func (a *api) ready(w http.ResponseWriter, r *http.Request) error {
 	stamping := false
-	if err := a.do(r.Context(), func(s *server.Server) { stamping = s.Term() != 0 }); err != nil || !stamping || a.host.Shunned() {
+	if err := a.do(r.Context(), func(s *server.Server) { stamping = s.Term() != 0 }); err != nil || !stamping || a.host.Shunned(r.Context()) {
 		return reply.Errorf(http.StatusServiceUnavailable, "this server is not taking writes") // no more, since anyone may ask
 	}
 	return reply.JSON(w, http.StatusOK, map[string]bool{"ready": true})

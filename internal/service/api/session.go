@@ -48,7 +48,7 @@ func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 }
 
 func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {
-	if a.host.Shunned() {
+	if a.host.Shunned(r.Context()) {
 		return token.Token{}, reply.Errorf(http.StatusForbidden, "this server has been revoked, or its kit replaced; use the site's own server")
 	}
 	who, err := a.findToken(r.Context(), secret)

@@ -28,7 +28,7 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 	var refusal error
 	file, errFile := a.tokens.Check(secret)
 	notMadeHere := errors.Is(errFile, token.ErrUnknown)
-	mayYetCome := notMadeHere && a.host.GatheringRoster()
+	mayYetCome := notMadeHere && a.host.GatheringRoster(ctx)
 	err := a.withRoster(ctx, func(r *roster.Roster, now time.Time) {
 		shared, known := r.Token(hash)
 		switch {

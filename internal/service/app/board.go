@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/surge"
+	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/service/app/chartcache"
@@ -191,7 +192,7 @@ func (l line) patientChains() []event.Entity {
 func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *chartcache.Cache) {
 	delete(b.stale, entity)
 	delete(b.failed, entity)
-	if b.tryFold(site, entity, ward, files) != nil {
+	if contain.Call(func() error { return b.tryFold(site, entity, ward, files) }) != nil {
 		b.failed[entity] = true
 		b.later[entity] = time.Since(b.loaded) + redrawEvery
 	}

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/sorted"
+	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
@@ -45,6 +46,7 @@ type folded struct {
 	chains []event.Entity
 	asked  questions
 	read   map[event.Entity]bool
+	fault  error // the fold's panic
 }
 
 func (p projection) foldFamily(site clinic.Site, read event.ChartReader, entity event.Entity) (made folded, err error) {
@@ -53,7 +55,14 @@ func (p projection) foldFamily(site clinic.Site, read event.ChartReader, entity 
 		made.read[chain] = true
 		return made.asked.readNotingPhones(read, chain, thin)
 	}
-	made.items, made.chains, err = p.fold(made.asked.notedIn(site), noting, entity)
+	err = contain.Call(func() (err error) {
+		made.items, made.chains, err = p.fold(made.asked.notedIn(site), noting, entity)
+		return err
+	})
+	if errors.Is(err, contain.ErrPanic) {
+		made.fault = err
+		made.items, err = p.unfoldedItems(entity)
+	}
 	if !slices.Contains(made.chains, entity) {
 		made.chains = append(slices.Clip(made.chains), entity)
 	}

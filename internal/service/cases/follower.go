@@ -59,6 +59,8 @@ type follower struct {
 	dirty     bool    // since the last save
 	seen      *moment // at the last step; nil if that failed
 	restUntil time.Time
+
+	diskRefuses bool // the last save
 }
 
 // A state is saved with a follower's items, and says what they were computed from.
@@ -105,6 +107,9 @@ func (f *follower) step(ctx context.Context, workers int, pause func() error) (e
 		f.due, f.Backlog, f.Folded = map[event.Entity]bool{}, nil, 0 // a map keeps the memory of its greatest size
 	}
 	f.publishProgress()
+	if err := f.exceptUnfolded(now); err != nil {
+		return err
+	}
 	f.seen = now
 	return nil
 }
@@ -142,6 +147,9 @@ func (f *follower) foldAll(ctx context.Context, now *moment, entities []event.En
 			if err != nil {
 				return err
 			}
+			if made.fault != nil {
+				f.index.log.Error("a chart is marked, and left out of counts and searches", "of", f.name, "error", made.fault)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			former, err := f.replace(made, now)
@@ -153,7 +161,7 @@ func (f *follower) foldAll(ctx context.Context, now *moment, entities []event.En
 				}
 			}
 			f.publishProgress()
-			if err == nil && f.stored.Unsaved() > f.index.Pace.MostUnsaved && !f.index.diskRefuses.Load() {
+			if err == nil && f.stored.Unsaved() > f.index.Pace.MostUnsaved && !f.diskRefuses {
 				f.save()
 			}
 			return err
@@ -195,9 +203,11 @@ func (f *follower) save() {
 	f.Backlog = slices.DeleteFunc(f.Backlog, folded)
 	err := f.stored.Save(pack.Encode(f.state))
 	f.dirty = err != nil
-	if refusedBefore := f.index.diskRefuses.Swap(err != nil); err != nil && !refusedBefore {
-		f.index.log.Warn("summaries of charts cannot be saved, so the next start will be slower", "error", err)
+	refused := err != nil && !errors.Is(err, sorted.ErrDamaged) // the next step meets damage again, and starts afresh
+	if refused && !f.diskRefuses {
+		f.index.log.Warn("summaries of charts cannot be saved, so the next start will be slower", "of", f.name, "error", err)
 	}
+	f.diskRefuses = refused
 }
 
 // forget empties the follower, so that its next look at the history finds every chart new.

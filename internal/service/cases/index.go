@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,10 +36,9 @@ type Index struct {
 	Release string
 	Pace    Pace
 
-	backend     Backend
-	files       func() store.FileCache
-	log         *slog.Logger
-	diskRefuses atomic.Bool
+	backend Backend
+	files   func() store.FileCache
+	log     *slog.Logger
 
 	board, blood, patients *follower
 }

@@ -63,7 +63,7 @@ type List struct {
 // read, unless it is given a deadline. If use returns an error of Each's or of the standings', it may be called again.
 func (x *Index) Board(ctx context.Context, ward string, deadline time.Time, use func(List) error) error {
 	inWard := func(row *Row, _ time.Time) bool {
-		return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return stays.SameWard(own, ward) })
+		return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return own == everyWard || stays.SameWard(own, ward) })
 	}
 	return x.board.list(ctx, boardPrefix, inWard, deadline, use)
 }

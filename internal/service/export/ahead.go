@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
 )
 
@@ -30,8 +31,10 @@ func inOrder[T any](jobs []func() (T, error), use func(T) error) (err error) {
 			done := make(chan result, 1)
 			queue = append(queue, done)
 			running.Go(func() {
-				value, err := job()
-				done <- result{value, err}
+				var r result
+				defer func() { done <- r }()
+				defer contain.Panic(&r.err)
+				r.value, r.err = job()
 			})
 		}
 		next := <-queue[0]

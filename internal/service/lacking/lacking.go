@@ -5,6 +5,7 @@ package lacking
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 )
@@ -98,7 +100,14 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 	err := wake.Each(ctx, patients, chartsAtOnce, func(_ context.Context, chart *Chart) error {
 		site, read := cases.WithKin(site, read, kin)
 		brief, _ := site.Within(read, clinic.Need{SkipLeft: true})
-		patient, err := brief.Find(chart.Key)
+		var patient clinic.Summary
+		err := contain.Call(func() (err error) {
+			patient, err = brief.Find(chart.Key)
+			return err
+		})
+		if errors.Is(err, contain.ErrPanic) {
+			err = nil // it is listed by its key, as someone who may be in care
+		}
 		chart.Name = cmp.Or(patient.Name, patient.Alias)
 		chart.Key = cmp.Or(patient.Key, chart.Key)
 		chart.InCare = patient.InCare()

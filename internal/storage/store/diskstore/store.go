@@ -33,7 +33,7 @@ type Options struct {
 	// end of the log, and checks the rest in the background. A store with vital keys keeps none.
 	SnapshotFrom int64
 	// Remember, if it is set, has an owner check its files over and over. It picks the keys whose values are also kept in
-	// memory, and written again if their records are damaged. It is told how many bytes are kept so far.
+	// memory, read from there, and written again if their records are damaged. It is told how many bytes are kept so far.
 	Remember func(key string, bytes int) bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
@@ -80,6 +80,9 @@ type Store struct {
 func (s *Store) Get(key string) ([]byte, error) {
 	queued, at := s.lookup(key)
 	for at.segment != nil {
+		if value, ok := s.recall(key); ok {
+			return value, nil
+		}
 		value, err := s.read(key, at)
 		if err == nil {
 			return value, nil
@@ -91,9 +94,6 @@ func (s *Store) Get(key string) ([]byte, error) {
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			s.report(at.segment, store.DamagedRecord(key))
-		}
-		if value, ok := s.recall(key); ok {
-			return value, nil
 		}
 		return nil, err
 	}
