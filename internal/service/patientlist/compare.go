@@ -120,7 +120,9 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 			found = append(found, fmt.Sprintf("the note %.80q", part))
 		}
 	}
-	if len(drugs.Statements(row)) > 0 && len(p.allergies()) == 0 {
+	// "None" is often a column's default. It is news only if it mends a list, or gainsays the chart.
+	listed := ever(func(r *record.Record) bool { return r.Kind == record.KindRegister && r.ByOutsider() })
+	if len(drugs.Statements(row)) > 0 && len(p.allergies()) == 0 && (listed || len(c.Allergies) > 0) {
 		check(allergies, slices.ContainsFunc(c.Timeline, func(r *record.Record) bool { return drugs.NoKnownAllergies(record.History{r}) }))
 	}
 	for _, listed := range p.allergies() {

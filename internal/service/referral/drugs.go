@@ -38,7 +38,11 @@ func (g *gatherer) addDoses(table *drugs.Table) {
 			delete(rates, o.ID)
 		}
 		recent := d.At > g.Cover.Made-(24*time.Hour).Milliseconds()
-		telling := g.offers(o) && (lastOf[o.ID] == d.ID || d.At == o.RunningSince)
+		halted := d.Given && o.Withheld != nil && o.Withheld.ID == d.ID // by the same FHIR resource
+		if lastOf[o.ID] == d.ID {
+			d.At = max(d.At, o.RunningSince) // one that resumes an infusion may give the time of its first start
+		}
+		telling := g.offers(o) && (lastOf[o.ID] == d.ID || d.At == o.RunningSince || halted)
 		if r == nil || !recent && !telling && !needed[d.ID] {
 			continue
 		}
@@ -63,7 +67,7 @@ func (g *gatherer) addDoses(table *drugs.Table) {
 			named := drugs.DrugOf(cmp.Or(other.Referred(), other))
 			return named != "" && !table.SameDrug(named, drug)
 		}))
-		if halt, saw := o.Withheld, line.Saw; d.Given && halt != nil && halt.ID == d.ID { // one FHIR resource tells of both
+		if halt, saw := o.Withheld, line.Saw; halted {
 			body["given"], body["reason"] = false, halt.Reason
 			line = g.addCurrent(r, "/halt", record.KindDose, max(halt.At, d.At+1), body)
 			line.Course, line.Saw = g.id.abroad(course), saw

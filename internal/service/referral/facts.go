@@ -53,6 +53,8 @@ func factsIn(original string, r *record.Record) (facts []fact) {
 		facts = append(facts, fact{original, record.KindTask, tasks.Packs}, fact{original, record.KindTask, tasks.Theatre})
 	case r.Kind == record.KindTask && r.Field("done") == "":
 		facts = append(facts, fact{original, record.KindTask, tasks.KindOf(r)})
+	case r.Kind == record.KindDose && (!drugs.Given(r) || r.Field("resourceType") != ""): // one FHIR resource can tell of an infusion and of its halt
+		facts = append(facts, fact{original, record.KindDose, "withheld"})
 	}
 	return append(facts, fact{original: original, kind: r.Kind})
 }
