@@ -100,9 +100,9 @@ func (p person) chainsReadFor(draft *record.Record) []event.Entity {
 func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 	draft := record.NewRecord(&event.Entry{Event: event.Event{Time: math.MaxInt64, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	draft.Zone = s.Zone
-	var weighed, named record.History // the most important last
+	var weighed, named, latest, referred record.History // the most important last
 	for i, entity := range w.Entities {
-		var always record.History
+		var always, chart record.History
 		switch {
 		case record.TypeOf(entity) == record.PatientType:
 			p, err := s.person(entity.Key)
@@ -116,6 +116,7 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				basis.Superseded = append(basis.Superseded, supersededBy(draft.Kind, records)...)
 				basis.Charts = append(basis.Charts, p.chainsReadFor(draft)...)
 			}
+			chart = p.family.All
 			always = p.ties() // any write is doubted that had not seen those
 			if discharge := p.stays.LastDischarge(); discharge != nil {
 				always = append(always, discharge)
@@ -125,6 +126,14 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				return basis, err
 			}
 		}
+		if record.TypeOf(entity) != record.PatientType {
+			chains := record.Chains{}
+			if _, err := record.Site(s).ReadKin(chains, entity); err != nil {
+				return basis, err
+			}
+			chart = chains.Together()
+		}
+		latest, referred = append(latest, latestUnstamped(chart)...), append(referred, referredTo(draft, chart)...)
 		weighed, named = append(weighed, always...), append(named, always...)
 	}
 	for _, r := range slices.Backward(weighed) {
@@ -132,8 +141,8 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			basis.Entries = append(basis.Entries, r.Position)
 		}
 	}
-	for _, r := range slices.Backward(named) {
-		if r.Position.Seq == 0 {
+	for _, r := range slices.Backward(slices.Concat(named, latest, referred)) {
+		if r.Position.Seq == 0 && !slices.Contains(basis.Unstamped, r.ID) {
 			basis.Unstamped = append(basis.Unstamped, r.ID)
 		}
 	}

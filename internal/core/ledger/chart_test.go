@@ -78,7 +78,7 @@ func TestAThinnerIsShownTheWholeHistoryInOrder(t *testing.T) {
 	})()
 	storetest.Must(t, err)
 	inOrder := slices.EqualFunc(whole.Entries, shown, func(e event.Entry, at event.Position) bool { return e.Position == at })
-	if !inOrder || len(shown) != end || calls < 4 || len(thin.Entries) != last || thin.Fingerprint != whole.Fingerprint || len(f.Order().Moves) == 0 {
-		t.Errorf("was shown %d of %d entries in %d calls, with %d moved; in order: %v", len(shown), end, calls, len(f.Order().Moves), inOrder)
+	if !inOrder || len(shown) != end || calls < 4 || len(thin.Entries) != last || thin.Fingerprint != whole.Fingerprint || len(f.Order().Moved()) == 0 {
+		t.Errorf("was shown %d of %d entries in %d calls, with %d moved; in order: %v", len(shown), end, calls, len(f.Order().Moved()), inOrder)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // A block is some whole groups, and a group is one entity's rows (rows.go). Blocks and the summary are compressed with S2,
 // which takes about as long as writing the bytes that it saves would.
 const (
-	fileSuffix = ".sheet3"
+	fileSuffix = ".sheet4"
 	// Only a block of one group is larger than this. Reading a chart inflates one for each of its pages.
 	blockSize   = 8 << 10
 	trailerSize = 8

@@ -141,12 +141,16 @@ func (c Changes) chartsOf(page changedPage) (entities []event.Entity, _ error) {
 
 func ordersOf(o *order.Order) (orders []pageOrder) {
 	sums := map[event.Span]uint64{} // a sum, since maps are visited in no fixed order
-	add := func(page event.Span, exception ...any) {
-		hash := sha256.Sum256(fmt.Appendln(nil, exception...))
+	addBytes := func(page event.Span, exception []byte) {
+		hash := sha256.Sum256(exception)
 		sums[page] += binary.LittleEndian.Uint64(hash[:])
 	}
-	for at, place := range o.Moves {
-		add(at.Page(), "moved", at, place.Position, place.Ahead)
+	add := func(page event.Span, exception ...any) { addBytes(page, fmt.Appendln(nil, exception...)) }
+	var numbers []byte // an outage moves too many entries for fmt
+	for _, at := range o.Moved() {
+		to := o.Place(at)
+		numbers = event.AppendNumbers(numbers[:0], uint64(at.Seq), uint64(to.Position.Term), uint64(to.Position.Seq), to.Ahead, to.Rank, uint64(to.Lead))
+		addBytes(at.Page(), numbers)
 	}
 	for first, later := range o.Again {
 		add(first.Page(), "again", first, later)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
 )
 
@@ -24,7 +25,11 @@ type pageNotes struct {
 	Unlinked []event.ID      `cbor:"2,keyasint,omitempty"` // the first events of boots whose links are unknown
 	Placed   bool            `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
 	Named    []namedCounters `cbor:"4,keyasint,omitempty"`
+	Edges    packed[edge]    `cbor:"5,keyasint,omitempty"` // those that bear on the order
 }
+
+// An edge is one event's word that its author was shown another.
+type edge struct{ From, To event.ID }
 
 func notesOf(entries []*event.Entry) (notes pageNotes) {
 	var returned []event.Span
@@ -36,6 +41,9 @@ func notesOf(entries []*event.Entry) (notes pageNotes) {
 		}
 		returned = appendFormer(returned, e)
 		named = slices.AppendSeq(named, e.Fields.Edges())
+		for _, id := range order.Causes(&e.Event) {
+			notes.Edges = append(notes.Edges, edge{e.ID, id})
+		}
 		if e.ID.Counter == 1 && e.LinkUnknown() {
 			notes.Unlinked = append(notes.Unlinked, e.ID)
 		}
@@ -61,6 +69,9 @@ func (l *Ledger) takeNotes(s *decodedPage, notes *pageNotes) {
 	l.newlyReturned = append(l.newlyReturned, notes.Returned...)
 	for _, id := range notes.Unlinked {
 		l.stamps.Link(id, event.Unlinked)
+	}
+	for _, one := range notes.Edges {
+		l.stamps.Follows(one.From, one.To)
 	}
 	l.followPagesEdges(s.page, notes)
 	if !notes.Placed {

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"maps"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/model/event"
 )
@@ -19,32 +21,39 @@ type stretchEnd struct {
 // Stretches cuts the history into pieces that can be read side by side. End to end, they have each event whose body
 // is held, once, in order.
 func (v *View) Stretches() ([]Stretch, error) {
-	moved, err := v.moved()
+	moved := v.order.Moved()
+	slices.SortFunc(moved, v.order.Compare)
 	var stretches []Stretch
 	var last event.Place
-	for _, end := range v.stretchEnds() {
+	for _, end := range v.stretchEnds(moved) {
 		after := last
-		var here []event.Entry
-		here, moved = v.listedBy(end.place, moved)
+		here := moved[:sort.Search(len(moved), func(i int) bool { return v.order.Place(moved[i]).Compare(end.place) > 0 })]
+		moved = moved[len(here):]
 		stretches = append(stretches, func() ([]*event.Entry, error) { return v.stretch(after, end, here) })
 		last = end.place
 	}
-	return stretches, err
+	return stretches, nil
 }
 
-// stretchEnds cuts at the end of each page. It also cuts among entries that an import has placed, where they are many,
-// so that they are never all in memory.
-func (v *View) stretchEnds() (ends []stretchEnd) {
-	const many = 4096
+// stretchEnds cuts at the end of each page. It also cuts among entries that have been moved, or that an import has placed,
+// where they are many, so that they are never all in memory.
+func (v *View) stretchEnds(moved []event.Position) (ends []stretchEnd) {
+	const many, manyMoved = 4096, 32768 // the moved ones come from all of an outage's pages, which each stretch has to read
 	for _, s := range v.decodedPages {
 		ends = append(ends, stretchEnd{event.PlaceAt(s.page.Last()), s})
+	}
+	cutAt := func(at event.Position) {
+		place := v.order.Place(at)
+		ends = append(ends, stretchEnd{place, v.decodedPageAt(place.Position.Page())})
+	}
+	for i := manyMoved; i < len(moved); i += manyMoved {
+		cutAt(moved[i])
 	}
 	placed := 0
 	for _, p := range v.order.Placements {
 		for piece := range (event.Spans{p.Span}).ByPage() {
 			if placed += piece.Len(); placed >= many {
-				place := v.order.Place(piece.Last())
-				ends = append(ends, stretchEnd{place, v.decodedPageAt(place.Position.Page())})
+				cutAt(piece.Last())
 				placed = 0
 			}
 		}
@@ -62,9 +71,9 @@ func (v *View) listedBy(place event.Place, entries []event.Entry) (by, rest []ev
 	return entries[:n:n], entries[n:]
 }
 
-// stretch reads the history after one place, up to an end. It is given the entries that were moved there.
-func (v *View) stretch(after event.Place, end stretchEnd, moved []event.Entry) (history []*event.Entry, err error) {
-	arrivals, err := v.withPlaced(moved, after, end.place)
+// stretch reads the history after one place, up to an end. It is given the positions of the entries that were moved there.
+func (v *View) stretch(after event.Place, end stretchEnd, moved []event.Position) (history []*event.Entry, err error) {
+	arrivals, err := v.arrivals(moved, after, end.place)
 	var entries []event.Entry
 	if err == nil && end.page != nil {
 		entries, err = v.files.entries(end.page)
@@ -94,31 +103,24 @@ func (v *View) stretch(after event.Place, end stretchEnd, moved []event.Entry) (
 	return history, err
 }
 
-// withPlaced adds to some moved entries those that an import has listed between two places, and puts them all in order.
-func (v *View) withPlaced(moved []event.Entry, after, through event.Place) ([]event.Entry, error) {
-	placed := v.order.Placements.Between(after, through)
-	if len(placed) == 0 {
-		return moved, nil
+// arrivals reads some moved entries, and those that an import has listed between two places, and puts them all in order.
+func (v *View) arrivals(moved []event.Position, after, through event.Place) (all []event.Entry, err error) {
+	wanted := map[event.Position]bool{}
+	for _, span := range v.order.Placements.Between(after, through) {
+		for at := span.First(); at.Seq <= span.To; at.Seq++ {
+			if _, movedOn := v.order.MovedTo(at); !movedOn {
+				wanted[at] = true
+			}
+		}
 	}
-	var sources []*decodedPage
-	for _, page := range placed.Pages() {
-		sources = append(sources, v.decodedPageAt(page))
+	for _, at := range moved {
+		wanted[at] = true
 	}
-	all := slices.Clone(moved)
-	err := v.each(sources, func(e *event.Entry) {
-		if _, movedOn := v.order.Moves[e.Position]; !movedOn && e.Body != nil && placed.Has(e.Position) {
+	err = v.each(v.pagesOf(maps.Keys(wanted)), func(e *event.Entry) {
+		if e.Body != nil && wanted[e.Position] {
 			all = append(all, *e)
+			all[len(all)-1].Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 		}
 	})
 	return v.order.Arrange(all), err
-}
-
-// moved is the held entries that go before a later event of their phone, in history order.
-func (v *View) moved() (moved []event.Entry, err error) {
-	err = v.each(v.pagesOf(maps.Keys(v.order.Moves)), func(e *event.Entry) {
-		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {
-			moved = append(moved, *e)
-		}
-	})
-	return v.order.Arrange(moved), err
 }

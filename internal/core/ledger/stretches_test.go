@@ -44,8 +44,8 @@ func TestManyImportedEntriesAreReadInTheirPlacesAFewAtATime(t *testing.T) {
 				next++
 			}
 		}
-		if o := f.Order(); next != imported+2 || len(o.Placements) != 1 || len(o.Moves) != 0 {
-			t.Errorf("%s: %d entries, with %d placements and %d moves", name, next-1, len(o.Placements), len(o.Moves))
+		if o := f.Order(); next != imported+2 || len(o.Placements) != 1 || len(o.Moved()) != 0 {
+			t.Errorf("%s: %d entries, with %d placements and %d moves", name, next-1, len(o.Placements), len(o.Moved()))
 		}
 	}
 }

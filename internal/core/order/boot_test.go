@@ -35,7 +35,7 @@ func TestALongBootMovesWhatAPlainWalkWould(t *testing.T) {
 				added[counter] = positions[i]
 				x.Add(event.ID{Phone: 1, Boot: 1, Counter: counter}, positions[i])
 			}
-			if got, want := x.Order().Moves, plainMoves(added); !maps.Equal(got, want) {
+			if got, want := x.Order().moves, plainMoves(added); !maps.Equal(got, want) {
 				t.Fatalf("seed %d: %d entries move, want %d", seed, len(got), len(want))
 			}
 		}

@@ -22,6 +22,10 @@ type Index struct {
 	recent   *boot
 	loader   loader
 
+	lanes      map[event.ID]*lane // by boot
+	pulls      pulls
+	pullsStale bool
+
 	placements     Placements
 	unlinkedStamps map[event.PhoneID]map[event.Position]unlinkedStamp
 }
@@ -35,7 +39,7 @@ func NewIndexOn(source Source) *Index {
 		loader: loader{source: source}, added: map[event.PhoneID]int{},
 		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
-		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{},
+		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{}, lanes: map[event.ID]*lane{},
 	}
 }
 
@@ -52,10 +56,13 @@ func (x *Index) boot(id event.ID) *boot {
 	return x.recent
 }
 
-// AddEntry notes all that an entry says of order: its stamp, its link, and any place that an import gave it.
+// AddEntry notes all that an entry says of order: its stamp, its link, its edges, and any place that an import gave it.
 func (x *Index) AddEntry(e *event.Entry) {
 	x.Add(e.ID, e.Position)
 	x.Link(e.ID, e.After)
+	for _, named := range Causes(&e.Event) {
+		x.Follows(e.ID, named)
+	}
 	if check := e.Caller().KeyCheck; check != 0 {
 		x.NoteKeyCheck(e.ID, check)
 	}
@@ -73,7 +80,9 @@ func (x *Index) AddEntry(e *event.Entry) {
 
 // Add notes a stamp, in any order and any number of times.
 func (x *Index) Add(id event.ID, at event.Position) {
-	if !x.addLone(id, at) {
+	if x.addLone(id, at) {
+		x.noteStamped(id.OfBoot(), id.Counter)
+	} else {
 		x.addToBoot(id, at)
 	}
 }
@@ -104,6 +113,7 @@ func (x *Index) noteAdded(b *boot, s Stretch) {
 	if s.From <= b.highest || s.Span.First().Before(b.latest) || !b.tip {
 		x.touch(b.id.Phone)
 	}
+	x.noteStamped(b.id, s.From)
 	x.added[b.id.Phone]++
 	b.highest = max(b.highest, s.To)
 	if b.latest.Before(s.Span.Last()) {
@@ -190,10 +200,11 @@ func (x *Index) Order() *Order {
 			x.revision++
 		}
 	}
+	x.pullsStale = len(x.lanes) > 0 && (x.pullsStale || len(x.dirty) > 0 || x.frozen == nil)
 	clear(x.dirty)
 	if x.frozen == nil {
 		x.frozen = &Order{
-			Seconds: map[event.Position]bool{}, Moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
+			Seconds: map[event.Position]bool{}, moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
 			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{}, Placements: slices.Clone(x.placements),
 		}
 		for id := range x.twice {
@@ -208,10 +219,27 @@ func (x *Index) Order() *Order {
 			if found.forked || len(found.beginnings) > 0 {
 				x.frozen.forks = append(x.frozen.forks, fork{phone, found.forked, found.beginnings})
 			}
-			maps.Copy(x.frozen.Moves, found.moves)
+			maps.Copy(x.frozen.moves, found.moves)
 			maps.Copy(x.frozen.Unplaced, found.unplaced)
 			maps.Copy(x.frozen.roots, found.roots)
 		}
 	}
+	if x.pullsStale {
+		x.renewPulls()
+	}
 	return x.frozen
+}
+
+// renewPulls gives the frozen order its pulls. That stays the same Order if it had them.
+func (x *Index) renewPulls() {
+	x.pullsStale = false
+	renewed := *x.frozen
+	renewed.pulls = pulls{}
+	if found := x.findPulls(&renewed); !found.equal(x.pulls) {
+		x.pulls = found
+		x.revision++
+	}
+	if renewed.pulls, renewed.Revision = x.pulls, x.revision; x.frozen.Revision != x.revision || !x.frozen.pulls.equal(x.pulls) {
+		x.frozen = &renewed
+	}
 }

@@ -9,17 +9,18 @@ import (
 
 // An Order is the exceptions to position order.
 type Order struct {
-	Seconds map[event.Position]bool        // these apply nothing
-	Moves   map[event.Position]event.Place // these go before a later event of their phone that was stamped earlier
-	// Placements says where imports have listed entries. Moves has the last word on one that is in both.
+	Seconds map[event.Position]bool // these apply nothing
+	// Placements says where imports have listed entries. Any that has been moved since is where Place says.
 	Placements Placements
 	// Again has the later stamps of each event that has any, in order, by its first.
 	Again map[event.Position][]event.Position
 	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
 	// Up to the given position, their events are listed before others that they may follow.
 	Unplaced map[event.ID]event.Position
-	Revision uint64 // rises whenever Moves or Unplaced changes
+	Revision uint64 // rises whenever Unplaced changes, or where any moved entry goes
 
+	moves map[event.Position]event.Place // these go before a later event of their phone that was stamped earlier
+	pulls pulls                          // and these before an event that depends on them, which has the last word
 	// roots has, for each of those boots, the first that it is known to follow from. Boots with one root are in order.
 	roots map[event.ID]uint64
 	forks []fork // by phone
@@ -45,10 +46,29 @@ func (o *Order) Forked(marksUnlinked func(event.Term) bool) (phones []event.Phon
 
 // Place is where the entry at a position goes.
 func (o *Order) Place(at event.Position) event.Place {
-	if place, moved := o.Moves[at]; moved {
+	if place, moved := o.MovedTo(at); moved {
 		return place
 	}
 	return o.Placements.Place(at)
+}
+
+// MovedTo is where the entry at a position goes, if that is before an event that was written after it and stamped earlier.
+func (o *Order) MovedTo(at event.Position) (place event.Place, moved bool) {
+	if place, moved = o.pulls.placeOf(at); !moved {
+		place, moved = o.moves[at]
+	}
+	return place, moved
+}
+
+// Moved is the positions of all such entries, in no order.
+func (o *Order) Moved() []event.Position {
+	moved := slices.Collect(o.pulls.positions())
+	for at := range o.moves {
+		if _, pulled := o.pulls.placeOf(at); !pulled {
+			moved = append(moved, at)
+		}
+	}
+	return moved
 }
 
 // Compare orders the entries at two positions as history does.
@@ -60,7 +80,7 @@ func (o *Order) Compare(a, b event.Position) int {
 func (o *Order) Away(at event.Position) bool { return o.AnyAway() && o.Place(at) != event.PlaceAt(at) }
 
 // AnyAway reports whether any entry is listed elsewhere than at its position.
-func (o *Order) AnyAway() bool { return len(o.Moves)+len(o.Placements) > 0 }
+func (o *Order) AnyAway() bool { return len(o.moves)+len(o.pulls.blocks)+len(o.Placements) > 0 }
 
 // Placed reports whether an entry is certain to come after every earlier event of its author.
 func (o *Order) Placed(e *event.Entry) bool {

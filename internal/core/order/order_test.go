@@ -87,7 +87,7 @@ func TestOrderDoesNotDependOnArrival(t *testing.T) {
 			x.Link(entries[i].ID, entries[i].After)
 			if x.Order(); seed%4 == 0 {
 				arrived = append(arrived, entries[i])
-				if got, want := x.Order(), indexOf(arrived).Order(); !maps.Equal(got.Moves, want.Moves) || !maps.Equal(got.Unplaced, want.Unplaced) {
+				if got, want := x.Order(), indexOf(arrived).Order(); !maps.Equal(got.moves, want.moves) || !maps.Equal(got.Unplaced, want.Unplaced) {
 					t.Fatalf("seed %d: the order is stale after %s", seed, entries[i].ID)
 				}
 			}

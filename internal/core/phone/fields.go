@@ -12,10 +12,11 @@ func (p *Phone) fieldsOf(w event.Write, now clock.Now) event.Fields {
 	// Every reader knows that an author has seen the earlier writes of its own boot.
 	w.Basis.Unstamped = slices.DeleteFunc(slices.Clone(w.Basis.Unstamped), func(id event.ID) bool { return id.OfBoot() == p.outbox.next.OfBoot() })
 	flags := p.clockDoubts(now) | p.signInFlags(w.Body)
-	switch {
-	case p.link != nil && p.link.welcomed:
-	case p.mesh.InTouch():
+	switch served := p.link != nil && p.link.welcomed; {
+	case !served && p.mesh.InTouch():
 		flags |= event.NoServer | event.InTouch
+	case slices.ContainsFunc(w.Basis.Unstamped, func(id event.ID) bool { return slices.Contains(w.Replaces, id) }):
+		flags |= event.NamesUnstamped
 	}
 	return w.Fields().WithCircumstances(flags)
 }

@@ -311,6 +311,7 @@
 //   - 0: an id, written as three uvarints.
 //   - 1: a uvarint: the last one with the same t and i % 8 (at first 0), plus `int(steps[t][i % 8])`.
 //   - 2: a byte, `bits(8)`.
+//   - 3: an id, with two more guesses, which are given last. Only 0.7.0 wrote way 0.
 //
 // An id goes by p = (kind, t, min(i, 2)). If the thread has mentions, then on `flag(mentioned[p])` it is the one
 // `int(ages[p])` before the latest, at most 15. Otherwise its author is the entry's on `flag(own[p])`, or else
@@ -322,6 +323,13 @@
 //     author's own stays as it is.
 //
 // An id that was not a mention becomes one. So does the entry's own id, after its fields.
+//
+// In way 3, a value may have a neighbour. An entry's chart is found like its thread, with 0 for the kind's symbol. Among the
+// chart's last 128 entries, the neighbour has the highest time that is not after this one's, and is the last of any that tie.
+// Until it has been an item, each item is its id on `flag(neighbour[p])`. That does not become a mention.
+//
+// Also in way 3, if an id's author is not the entry's, and was that of an earlier id that was neither a mention nor a neighbour,
+// the counter is the last such id's plus `int(namedSteps[n])`. Here n is the bit length of how many entries ago that was, at most 7.
 //
 // # Limits
 //

@@ -14,6 +14,8 @@ type author struct {
 	time        int64 // less the skew
 	seen, older event.Seen
 	begun       bool
+	named       uint32 // the counter that an edge last spelt out
+	namedAt     int    // how many entries were left then
 }
 
 // An entryKind is a kind's name and the habits of its entries.

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"math"
+	"math/bits"
 	"strings"
 
 	"lifeboat/internal/model/event"
@@ -9,9 +10,10 @@ import (
 
 // How a field's value is given.
 const (
-	valueOfIDs     = iota // as a list of edges
+	valueOfIDs     = iota // as a list of edges; only 0.7.0 wrote this
 	valueOfNumbers        // as uvarints, each by its distance from the one in the last value of that tag
 	valueOfBytes          // as it is
+	valueOfNearIDs        // as a list of edges, each by its distance from the last that named its author
 )
 
 // maxMentionAge is how far back an id is sought among those that a chart has mentioned.
@@ -28,8 +30,11 @@ type fieldsCoder struct {
 	threads  table[int32] // each one's latest mention, from 1
 	mentions []mention
 
+	neighbours
+
 	edgeAuthors context
 	edgeSteps   [2]tree // by whether that author has written in this index
+	namedSteps  [8]tree // by how many entries ago that author was last named
 
 	fieldBlock      strings.Builder
 	all, valueBytes []byte // scratch
@@ -48,6 +53,7 @@ type fieldHabits struct {
 	nexts, ways       tree
 	sizes             tree
 	mentioned, own    [3]odds // these go by the id's place in its list
+	neighbour         [3]odds
 	ages              [3]tree
 }
 
@@ -62,6 +68,8 @@ func (x *indexCoder) startFields(entries int) {
 		mentions: make([]mention, 0, entries+entries/4), edgeAuthors: x.newContext(),
 	}
 	x.threads.reset(entries / 2)
+	x.charts.reset(entries / 16)
+	x.written = make([]written, 0, entries)
 }
 
 // fields codes an entry's fields, each as its tag and its value, and then a tag of 0.
@@ -83,11 +91,12 @@ func (x *indexCoder) fields(e *event.Entry, kind symbol) event.Fields {
 		}
 		last = h.next
 		h = x.habitsOf(kind, last)
-		x.fieldValue(h, event.Tag(last), value, thread)
+		x.fieldValue(h, event.Tag(last), value, thread, e)
 		x.all = event.AppendField(x.all, event.Tag(last), x.valueBytes)
 		x.require(len(x.valueBytes) > 0 && len(x.all) <= event.MaxFields)
 	}
 	x.mention(thread, e.ID)
+	x.noteWritten(e)
 	x.spend(len(x.all) / 32)
 	if !x.decoding || len(x.all) == 0 {
 		return e.Fields
@@ -129,11 +138,11 @@ func (x *indexCoder) habitsOf(kind symbol, tag int) *fieldHabits {
 }
 
 // fieldValue codes a value, and leaves it in x.valueBytes.
-func (x *indexCoder) fieldValue(h *fieldHabits, tag event.Tag, value string, thread context) {
+func (x *indexCoder) fieldValue(h *fieldHabits, tag event.Tag, value string, thread context, e *event.Entry) {
 	ids, areIDs := event.ParseEdges(x.ids[:0], value)
 	var numbers []uint64
 	var raw []byte
-	way := valueOfIDs
+	way := valueOfNearIDs
 	if !areIDs || tag != event.TagReplaces && tag != event.TagShown {
 		way, raw = valueOfBytes, []byte(value)
 		if parsed, ok := event.Numbers(nil, value); ok {
@@ -141,14 +150,24 @@ func (x *indexCoder) fieldValue(h *fieldHabits, tag event.Tag, value string, thr
 		}
 	}
 	if !x.flag(&h.sameWay, way == h.way) {
-		h.way = x.count(&h.ways, way, valueOfBytes)
+		h.way = x.count(&h.ways, way, valueOfNearIDs)
 	}
-	size := x.count(&h.sizes, [...]int{len(ids), len(numbers), len(value)}[way], event.MaxFields)
+	size := x.count(&h.sizes, [...]int{len(ids), len(numbers), len(value), len(ids)}[way], event.MaxFields)
 	x.valueBytes = x.valueBytes[:0]
+	var neighbour event.ID
+	if h.way == valueOfNearIDs {
+		neighbour = x.writtenBefore(e)
+	}
 	for i := 0; i < size && !x.failed; i++ {
 		switch h.way {
-		case valueOfIDs:
-			x.valueBytes = event.AppendEdge(x.valueBytes, x.edge(h, min(i, len(h.ages)-1), itemOf(ids, i), thread))
+		case valueOfIDs, valueOfNearIDs:
+			id, place := itemOf(ids, i), min(i, len(h.ages)-1)
+			if neighbour.Counter != 0 && x.flag(&h.neighbour[place], id == neighbour) {
+				id, neighbour = neighbour, event.ID{}
+			} else {
+				id = x.edge(h, place, id, thread)
+			}
+			x.valueBytes = event.AppendEdge(x.valueBytes, id)
 		case valueOfNumbers:
 			x.valueBytes = event.AppendNumbers(x.valueBytes, x.fieldNumber(tag, i, itemOf(numbers, i)))
 		default:
@@ -186,7 +205,7 @@ func (x *indexCoder) edge(h *fieldHabits, place int, id event.ID, thread context
 		age = x.ageOf(id, at)
 	}
 	if at == 0 || !x.flag(&h.mentioned[place], age >= 0) {
-		id = x.spellEdge(&h.own[place], id)
+		id = x.spellEdge(&h.own[place], id, h.way == valueOfNearIDs)
 		x.mention(thread, id)
 		return id
 	}
@@ -211,8 +230,9 @@ func (x *indexCoder) ageOf(id event.ID, at int32) int {
 	return -1
 }
 
-// spellEdge codes an id as one of the index's authors, and a distance from that author's latest counter.
-func (x *indexCoder) spellEdge(own *odds, id event.ID) event.ID {
+// spellEdge codes an id as one of the index's authors, and a distance from that author's latest counter. A backlog
+// is stamped phone by phone, so there the counter that an edge last named is the better guess.
+func (x *indexCoder) spellEdge(own *odds, id event.ID, nearNamed bool) event.ID {
 	s, isNew := x.last, false
 	if writer := &x.authors.values[s]; !x.flag(own, id.OfBoot() == writer.id.OfBoot()) {
 		s, isNew = x.authors.code(x.model, id.OfBoot(), x.edgeAuthors.with(uint64(writer.group)))
@@ -223,9 +243,14 @@ func (x *indexCoder) spellEdge(own *odds, id event.ID) event.ID {
 		x.spend(8)
 		id = a.id
 	} else {
-		counter := x.counter(x.near(&x.edgeSteps[one(a.begun)], int64(id.Counter), int64(a.id.Counter)))
+		steps, guess := &x.edgeSteps[one(a.begun)], a.id.Counter
+		if nearNamed && a.named != 0 && s != x.last {
+			steps, guess = &x.namedSteps[min(bits.Len(uint(a.namedAt-x.left)), len(x.namedSteps)-1)], a.named
+		}
+		counter := x.counter(x.near(steps, int64(id.Counter), int64(guess)))
 		id = event.ID{Phone: a.id.Phone, Boot: a.id.Boot, Counter: counter}
 	}
+	a.named, a.namedAt = id.Counter, x.left
 	x.require(id.Counter != 0)
 	return id
 }

@@ -10,6 +10,8 @@ type author struct {
 	group       uint64
 	seen, older event.Seen
 	begun       bool
+	named       uint32
+	namedAt     int
 }
 
 type kind struct {
@@ -63,6 +65,7 @@ func twinIndex(data []byte, first event.Position, count int) []event.Entry {
 	}
 	if data[0] == 5 {
 		x.fieldsTwin = fieldsTwin{edgeAuthors: x.fresh(), habits: map[string]int{}, numbers: map[[2]int]uint64{}, mentions: map[uint64][]event.ID{}}
+		x.fieldsTwin.charts = map[uint64][]event.Event{}
 	}
 	entries := make([]event.Entry, count)
 	for i := range entries {
@@ -138,7 +141,7 @@ func (x *indexTwin) nextAuthor() {
 		x.author.id.Counter += uint32(x.integer("jumps"))
 	}
 	if a := x.author; !a.begun {
-		*a = author{id: a.id, skew: x.integer("skews"), group: uint64(x.count("groups")), time: x.latest, seen: x.newest}
+		*a = author{id: a.id, skew: x.integer("skews"), group: uint64(x.count("groups")), time: x.latest, seen: x.newest, named: a.named, namedAt: a.namedAt}
 	}
 }
 

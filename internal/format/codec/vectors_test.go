@@ -43,6 +43,7 @@ func writeVectors(t *testing.T) {
 		"stored": sample(1, 7, 2, 0), "families-receipt": sample(2, 1045, 12, 0), "families-odd": sample(3, 1, 150, 0.2),
 		"families-large": large, "families-outbox": hurried(sample(4, 0, 60, 0.02), 1),
 		"fields":        withSampleFields(sample(8, 1, 200, 0.02), 8),
+		"fields-near":   withSampleFields(sample(9, 1, 200, 0.02), 9),
 		"families-page": hurried(sample(7, 4097, 1024, 0.002), 2),
 	} {
 		file := filepath.Join("testdata", name+".json")

@@ -16,6 +16,8 @@ const (
 	SignedIn
 	// WithoutPIN says that the site had carers on its roster, and that nobody's PIN vouches for the names in the body.
 	WithoutPIN
+	// NamesUnstamped says that a record which the event replaces had no stamp. NoServer allows for that without it.
+	NamesUnstamped
 )
 
 // WithCircumstances returns the fields with exactly those flags.

@@ -71,7 +71,8 @@
 //     ninth byte of the key's hash.
 //   - Tag 4 is the circumstances of its writing. Its value: a sum of flags: 1 if the phone's clock may have jumped since a
 //     server last compared it with the site's; 2 if it has gone backwards since; 4 if it had no server; 8 if it was linked to
-//     other phones instead; 16 if its carer had signed in; 32 if the site had carers, and none had.
+//     other phones instead; 16 if its carer had signed in; 32 if the site had carers, and none had; 64, without 4, if a record
+//     that it replaces had no stamp.
 //   - Tag 128 is the positions that it had before an import or a review, oldest first. Its value: term and sequence number of
 //     each.
 //   - Tag 129 is where an import listed it. Its value: term, sequence number, and 0 if at that position; otherwise it is

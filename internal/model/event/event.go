@@ -94,7 +94,7 @@ type Entry struct {
 	// SeenAgain is, for an outside write in history order, the Seen of each of those stamps. Any of its stamps may
 	// be the one that was made first.
 	SeenAgain []Seen
-	// Moved is where the entry is listed, if that is before a later event of its phone. It is not stored either.
+	// Moved is where the entry is listed, if that is before an entry that was stamped earlier. It is not stored either.
 	Moved *Place
 }
 

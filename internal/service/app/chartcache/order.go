@@ -31,7 +31,7 @@ func (c *Cache) asServed(entity event.Entity, history []event.Entry) []event.Ent
 }
 
 // noteMoves tells each late entry which position it goes ahead of, so that it can be woven with other chains. Those that
-// go ahead of the same one are one phone's, and only its clock is left to rank them. The entries are in the given order.
+// go ahead of the same one keep the given order, which the entries are in. Only clocks are left to rank them among other chains'.
 func noteMoves(served []event.Entry, order []event.Position) {
 	ahead := map[event.Position]event.Position{}
 	least := order[len(order)-1]
@@ -42,9 +42,12 @@ func noteMoves(served []event.Entry, order []event.Position) {
 			least = at
 		}
 	}
+	var rank uint64
 	for i := range served {
 		if at, late := ahead[served[i].Position]; late {
-			served[i].Moved = &event.Place{Position: at, Rank: uint64(max(served[i].Time, 0))}
+			rank = max(rank, uint64(max(served[i].Time, 0)))
+			served[i].Moved = &event.Place{Position: at, Rank: rank}
+			rank++
 		}
 	}
 }
