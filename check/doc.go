@@ -59,7 +59,7 @@
 //     key that is sent again gets its first id. Equal writes get different ids.
 //   - Promise 3. Nothing reordered: A position only ever names one event. An event ends where its client was told, or at an
 //     earlier stamp, and is at its first wherever that has survived. Every history is in position order, and in each phone's
-//     own order. An event follows all that was on its phone's disk at the last crash.
+//     own order. An event follows those that it names, and all that was on its phone's disk at the last crash.
 //   - Promise 4. Nothing hidden: A history or chart that is `whole` has every write that was local 250 ms before its `as_of`;
 //     an exception for a phone excuses only that phone's unsafe writes. A row of the board that says `whole` has as many
 //     records. A position below one that is shown is shown too, or is listed as missing and rightly described. Plain reads of

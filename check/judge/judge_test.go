@@ -101,6 +101,7 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 		onePerPosition:   func(d *day) { d.told[2].Position = position(1) },
 		keepsPosition:    func(d *day) { d.ending.Lines[2].Position.Term++ },
 		positionOrder:    func(d *day) { swap(d.export, 1, 2) },
+		followsNamed:     func(d *day) { d.export.Lines[0].Shown = []string{d.export.Lines[2].ID} },
 		authorOrder:      func(d *day) { swap(d.export, 0, 1) },
 		followsSeen:      func(d *day) { d.held(position(3)) },
 		stampedAfterSeen: func(d *day) { d.held(position(4)) },

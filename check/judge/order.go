@@ -11,7 +11,8 @@ var (
 	onePerPosition = Claim{3, "a position only ever names one event"}
 	keepsPosition  = Claim{3, "an event ends at the position that its client was told, or at an earlier stamp"}
 	backToFirst    = Claim{3, "an event that was stamped twice is at its first place, wherever that stamp has survived"}
-	positionOrder  = Claim{3, "history is in position order, except to keep a phone's own order"}
+	positionOrder  = Claim{3, "history is in position order, except to keep a phone's own order, or a record before one that names it"}
+	followsNamed   = Claim{3, "an event is listed after those that it names"}
 	authorOrder    = Claim{3, "a phone's events are in the order in which it was given them"}
 )
 
@@ -79,6 +80,7 @@ func judgeOrder(h *history, v *Verdict) {
 	}
 	for _, s := range h.from(record.Export, record.Chart) {
 		judgePositionOrder(s, v, final)
+		judgeNamed(s, v)
 		judgeAuthorOrder(h, v, authorOrder, s)
 	}
 }
@@ -97,26 +99,42 @@ func judgeAuthorOrder(h *history, v *Verdict, claim Claim, s view) {
 	}
 }
 
-// judgePositionOrder allows an event to be early only if it is just before another of its phone.
+func judgeNamed(s view, v *Verdict) {
+	places := s.places()
+	for _, line := range s.Lines {
+		for _, id := range slices.Concat(line.Replaces, line.Shown) {
+			if place, listed := places[id]; listed {
+				v.hold(followsNamed, place < places[line.ID], "%s is listed before %s", line.ID, id)
+			}
+		}
+	}
+}
+
+// judgePositionOrder allows an event to be early only if one that it is just before is of its phone, or names its phone.
 // A chart may not show that other event, so only exports are held to this. An incomplete export may have only that event's
 // index. It must then list the two events as the final history does, which is itself held to the rule.
 func judgePositionOrder(s view, v *Verdict, final map[string]int) {
 	if s.Source != record.Export || len(s.Lines) == 0 {
 		return
 	}
-	next := s.Lines[len(s.Lines)-1] // the nearest later line that is in its place
+	next := s.Lines[len(s.Lines)-1]                   // the nearest later line that is in its place
+	needed := map[string]bool{phoneOf(next.ID): true} // the phones of the lines up to that one, and those that they name
 	for _, line := range slices.Backward(s.Lines) {
 		early := next.Position.Before(line.Position)
 		place, lasted := final[line.ID]
 		asAtTheEnd := !s.settled() && lasted && place < final[next.ID]
-		v.hold(positionOrder, !early || phoneOf(line) == phoneOf(next) || asAtTheEnd, "%v is listed before %v", &line.Position, &next.Position)
+		v.hold(positionOrder, !early || needed[phoneOf(line.ID)] || asAtTheEnd, "%v is listed before %v", &line.Position, &next.Position)
 		if !early {
 			next = line
+			clear(needed)
+		}
+		for _, id := range slices.Concat(line.Replaces, line.Shown, []string{line.ID}) {
+			needed[phoneOf(id)] = true
 		}
 	}
 }
 
-func phoneOf(line *record.Line) string {
-	phone, _, _ := strings.Cut(line.ID, "-")
+func phoneOf(id string) string {
+	phone, _, _ := strings.Cut(id, "-")
 	return phone
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,7 @@ func (l *Log) Calm(what string, spell func() time.Duration) {
 
 // abridge leaves out the lines with which the last export also began.
 func (l *Log) abridge(v View) *View {
-	for v.Shared < min(len(v.Lines), len(l.exported)) && *v.Lines[v.Shared] == *l.exported[v.Shared] {
+	for v.Shared < min(len(v.Lines), len(l.exported)) && reflect.DeepEqual(v.Lines[v.Shared], l.exported[v.Shared]) {
 		v.Shared++
 	}
 	l.exported = v.Lines

@@ -68,6 +68,9 @@ type Line struct {
 	Position Position `json:"position,omitzero"`
 	Author   string   `json:"author,omitempty"`
 	Digest   string   `json:"digest,omitempty"` // empty in a chart, which does not give bodies byte for byte
+	// Replaces and Shown are the ids that an exported event names.
+	Replaces []string `json:"replaces,omitempty"`
+	Shown    []string `json:"shown,omitempty"`
 }
 
 // A Row is a patient on the board, of whose chart nothing is said to be missing.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,10 +72,14 @@ func printMissing(w io.Writer, m server.Missing) error {
 		t.row("  %s-%d\t%d entries%s", r.First, r.Last.Seq, r.Entries, writtenOff(r.WrittenOff))
 	}
 	if len(m.Named) > 0 {
-		t.row("\nThese have not arrived, and are known only because other records name them:")
+		t.row("\nThese have not arrived, and are known only because other records name or follow them:")
 	}
 	for _, gap := range m.Named {
-		t.row("  %s\ton %q\tby %s%s", gap.ID, gap.Type+" "+gap.Key, gap.Author, writtenOff(gap.WrittenOff))
+		chart := "any chart"
+		if gap.Key != "" {
+			chart = strconv.Quote(gap.Type + " " + gap.Key)
+		}
+		t.row("  %s\ton %s\tby %s%s", gap.ID, chart, gap.Author, writtenOff(gap.WrittenOff))
 	}
 	return t.Flush()
 }

@@ -8,11 +8,30 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// This file picks the edges that a server needs, beyond those that the chart's own rules do.
+// This file says which records a write depends on, beyond those that the chart's own rules weigh it against.
 
-// referredTo gives the records whose ids are in a draft's body. Only an edge tells a server that one of those is missing.
+// referringFields has, for each kind of record that can act on another, the field with that one's id.
+var referringFields = map[string]string{
+	record.KindOrder: "stop", record.KindCorrection: "target", record.KindTask: "done", record.KindSurgery: "addendum_to", record.KindFiling: "order",
+}
+
+// Refers implements census.Care.
+func (Care) Refers(kind string, body []byte) []event.ID {
+	var id event.ID
+	if kind = record.KindOf(kind); kind == record.KindDose {
+		id = drugs.OrderOf(record.Draft(kind, body))
+	} else if field, has := referringFields[kind]; has {
+		id = record.Draft(kind, body).Ref(field)
+	}
+	if id.Phone == 0 || id.Counter == 0 || id.Boot>>event.BootBits != 0 {
+		return nil
+	}
+	return []event.ID{id}
+}
+
+// referredTo gives the records of a chart that a draft's body names.
 func referredTo(draft *record.Record, chart record.History) record.History {
-	ids := []event.ID{drugs.OrderOf(draft), draft.Ref("stop"), draft.Ref("target"), draft.Ref("done"), draft.Ref("addendum_to")}
+	ids := Care{}.Refers(draft.Kind, draft.Body)
 	return slices.DeleteFunc(slices.Clone(chart), func(r *record.Record) bool { return !slices.Contains(ids, r.ID) })
 }
 

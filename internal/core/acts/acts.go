@@ -91,13 +91,12 @@ func (d *Desk) lastStamped() event.Spans {
 }
 
 // WriteOffGap gives up those of some positions that are missing, or undoes that. Given every position, it does the same
-// for the lost writes that have none.
+// for the absent writes that have none.
 func (d *Desk) WriteOffGap(gap event.Spans, off bool) (*roster.Change, error) {
 	var unsent stretch.Ranges
 	if len(d.history.Stamped().Minus(gap)) == 0 {
-		for _, id := range d.history.Unsent().Lost {
-			unsent.Add(id)
-		}
+		all := d.history.Unsent()
+		unsent = all.Awaited.Union(all.Lost).Union(all.WrittenOff)
 	}
 	if !off {
 		unsent = unsent.Intersect(d.history.Roster.UnsentWrittenOff())

@@ -41,7 +41,7 @@ func (s Source) Answer(ask wire.AskChart) func() (*wire.Chart, error) {
 		out.Sought = out.Sought.Union(afterFormerGaps)
 		out.Cleared = writtenOff.Minus(lost)
 		out.Standing = string(chart.Standing.Now())
-		out.MayLack = chart.MayLack
+		out.MayLack, out.Unsent = chart.MayLack, chart.Unsent
 		abridge(&out, chart, care, ask.Have)
 		if long != nil {
 			long.account(&out, chart)

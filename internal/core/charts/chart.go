@@ -37,6 +37,7 @@ type Chart struct {
 	Unnamed     event.Spans // the positions that nothing names and that could be this entity's
 	Absent      int         // how many of those are known to be, by the directory's counts
 	Unplaced    bool        // the order of some of its entries is not known
+	Unsent      bool        // a write that is known to have no stamp could be this entity's
 	Early       *Early      // set only for a reader who has asked for an early chart
 	Spared      bool        // likewise: the snapshot stands in for its old pages, so it awaits only recent ones
 	// HeldBack is set if a rebuild keeps some entries out of the chart. It finds them for a reader who reads the chain again.
@@ -105,15 +106,16 @@ type judge struct {
 
 type siteSpans struct {
 	extent, known, writtenOff event.Spans
-	formerGaps                bool           // a former site was imported only in part
-	awaited                   ledger.Awaited // empty in a rebuild, when most of them are on their way
+	formerGaps                bool              // a former site was imported only in part
+	awaited                   ledger.Awaited    // empty in a rebuild, when most of them are on their way
+	skipped                   []history.Skipped // likewise
 }
 
 func (s Source) spans() siteSpans {
 	h := s.History
 	site := siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(), formerGaps: len(h.FormerGaps()) > 0}
 	if s.Site.State != report.Rebuilding {
-		site.awaited = h.Ledger.Awaited()
+		site.awaited, site.skipped = h.Named(), h.Skipped()
 	}
 	return site
 }
@@ -128,7 +130,7 @@ func (s Source) judge(entity event.Entity, site siteSpans) judge {
 func (j judge) chartOf(held ledger.Chart) Chart {
 	chart := Chart{
 		Entries: held.Entries, Standing: j.site, Fingerprint: held.Fingerprint, seconds: held.Seconds,
-		Unplaced: len(held.Unplaced) > 0,
+		Unplaced: len(held.Unplaced) > 0, Unsent: j.mayOwnUnsent(held),
 	}
 	unnamed := j.extent.Minus(j.known)
 	if j.spelt {
@@ -136,7 +138,7 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 		held.Doubtful = unnamed
 	}
 	chart.Unnamed, chart.Absent = j.guide.Narrow(j.entity, j.tag, held.Doubtful, unnamed)
-	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced || j.formerGaps && held.Imported || len(j.awaited) > 0 && held.NamesAwaited
+	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced || j.formerGaps && held.Imported || chart.Unsent
 	holes := held.Holes
 	doubtful := chart.Unnamed
 	if j.site.State == report.Rebuilding && chart.Unplaced {
@@ -148,6 +150,13 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 	chart.Standing.Missing = holes.Len() + chart.Absent
 	chart.Standing.State = j.stateOf(holes.Union(doubtful))
 	return chart
+}
+
+// mayOwnUnsent is true of every chart while a phone's skipped write is looked for, since any phone can write on any chart.
+// Once that is written off, a chart that is begun later is clear.
+func (j judge) mayOwnUnsent(held ledger.Chart) bool {
+	return len(j.awaited) > 0 && held.NamesAwaited ||
+		slices.ContainsFunc(j.skipped, func(s history.Skipped) bool { return !s.WrittenOff || held.BegunAfter.Before(s.Before) })
 }
 
 // stateOf does not hold back a chart that has all its own entries, though others' are still coming.

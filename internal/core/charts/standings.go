@@ -20,8 +20,9 @@ type Standings struct {
 
 // Standings is cheap to take.
 func (s Source) Standings() Standings {
+	site := s.spans() // first, since a view takes the awaited writes as they were last worked out
 	view := s.History.Ledger.View()
-	st := Standings{source: s, site: s.spans(), view: view, survey: view.Surveys(s.History.Stamped())}
+	st := Standings{source: s, site: site, view: view, survey: view.Surveys(s.History.Stamped())}
 	st.source.History = nil
 	return st
 }
@@ -34,7 +35,7 @@ func (st Standings) Of(entity event.Entity) (Chart, error) {
 
 // Alike gives the state that every chart has, if nothing is missing or out of place anywhere. It reads no chart.
 func (st Standings) Alike() (state report.State, alike bool) {
-	if len(st.view.Lacks(st.site.extent.Union(st.site.known))) > 0 || len(st.view.Order().Unplaced) > 0 || st.site.formerGaps || len(st.site.awaited) > 0 {
+	if len(st.view.Lacks(st.site.extent.Union(st.site.known))) > 0 || len(st.view.Order().Unplaced) > 0 || st.site.formerGaps || len(st.site.awaited)+len(st.site.skipped) > 0 {
 		return state, false
 	}
 	return st.source.judge(event.Entity{}, st.site).stateOf(nil), true
@@ -46,5 +47,5 @@ func (st Standings) Basis() event.Hash {
 	unnamed := st.site.extent.Minus(st.site.known)
 	return sha256.Sum256(fmt.Appendln(nil,
 		s.Site.State, s.Site.Best, s.HeardEnough, unnamed, st.site.writtenOff, st.site.formerGaps,
-		st.site.awaited.Sum(), s.Guide.Covered(), s.Guide.Counted(), s.Guide.Unproved()))
+		st.site.awaited.Sum(), st.site.skipped, s.Guide.Covered(), s.Guide.Counted(), s.Guide.Unproved()))
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -25,8 +26,10 @@ type Chart struct {
 	Seconds []event.Entry
 	// Imported is set if any entry had another position before, even one that a thinner dropped.
 	Imported bool
-	// NamesAwaited is set likewise if any entry has an edge to an event that Ledger.Awaited last gave.
+	// NamesAwaited is set likewise if any entry names an event that Ledger.Awaited last gave.
 	NamesAwaited bool
+	// BegunAfter is the latest position that is known to have been stamped before any of its entries was written.
+	BegunAfter event.Position
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -77,6 +80,7 @@ type chartReader struct {
 }
 
 func (r *chartReader) read(thin event.Thinner, watch watcher) (_ Chart, err error) {
+	r.chart.BegunAfter = event.Position{Term: math.MaxUint64}
 	r.chart.Entries, r.chart.UnplacedAmong, err = r.history(thin, func(entries []event.Entry, decodedPage int) {
 		watch(entries, decodedPage)
 		r.clear(entries)
@@ -112,7 +116,10 @@ func (r *chartReader) clear(entries []event.Entry) {
 func (r *chartReader) noteExceptions(entries []event.Entry) {
 	for i := range entries {
 		r.chart.Imported = r.chart.Imported || entries[i].Fields.Get(event.TagFormerPositions) != ""
-		r.chart.NamesAwaited = r.chart.NamesAwaited || r.view.awaited.NamedBy(&entries[i].Event)
+		r.chart.NamesAwaited = r.chart.NamesAwaited || len(r.view.awaited.namedBy(&entries[i].Event, r.view.files.options)) > 0
+		if seen := entries[i].Seen.Last(); seen.Before(r.chart.BegunAfter) {
+			r.chart.BegunAfter = seen
+		}
 		switch e := &entries[i]; {
 		case r.view.order.Seconds[e.Position]:
 			second := *e

@@ -76,7 +76,7 @@ func (s *summary) baseDraft(name string, page event.Span, items []runstore.Item,
 
 // supplementDraft is the decoded page of a supplement with its base.
 func (s *summary) supplementDraft(b *base, page event.Span, items []runstore.Item) *draft {
-	d := &draft{decodedPage: s.decodedPage(page, items)}
+	d := &draft{decodedPage: s.decodedPage(page, items), notes: s.Notes}
 	d.decodedPage.base = b
 	d.decodedPage.supplement = new(s.file(supplementName(page, items)))
 	return d

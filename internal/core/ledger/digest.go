@@ -96,6 +96,13 @@ func (f *files) writeDigest(volume event.Position, pages []*decodedPage) error {
 		if err != nil {
 			return err
 		}
+		if s.supplement != nil {
+			rest, err := readSummary(s.supplement.size, f.reader(s.supplement.name))
+			if err != nil {
+				return err
+			}
+			summary.Notes.Referred = rest.Notes.Referred
+		}
 		d.Pages = append(d.Pages, s.digestPage(summary.Notes))
 		d.Postings = d.Postings.union(f.postingsOf(s.page, c.entities()))
 		d.Stamps.extend(listStamps(summary.Authors, volume.Term), byBoot)
@@ -107,7 +114,9 @@ func (f *files) writeDigest(volume event.Position, pages []*decodedPage) error {
 	}
 	for i := range d.Pages {
 		notes := &d.Pages[i].Notes
-		notes.Named = packNamed(slices.DeleteFunc(slices.Collect(notes.named), stampedHere))
+		for _, named := range []*[]namedCounters{&notes.Named, &notes.Referred} {
+			*named = packNamed(slices.DeleteFunc(slices.Collect(unpackNamed(*named)), stampedHere))
+		}
 	}
 	return f.fileCache.Put(digestName(volume), func(w io.Writer) error {
 		_, err := w.Write(encodeEnding(&d))

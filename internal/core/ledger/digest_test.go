@@ -90,7 +90,7 @@ func (f *restartable) answers(l *ledger.Ledger) (all []byte) {
 		all = fmt.Appendln(all, l.Stamps(f.entries[i].ID))
 	}
 	v, o := l.View(), l.Order()
-	all = fmt.Appendln(all, v.Fingerprint(), v.Events(), l.Known(), l.Awaited().Sum(), v.Since(ledger.Mark{}).Mark.Orders, o.Unplaced, o.Seconds)
+	all = fmt.Appendln(all, v.Fingerprint(), v.Events(), l.Known(), l.Awaited(0, func(event.ID, bool) bool { return true }).Sum(), v.Since(ledger.Mark{}).Mark.Orders, o.Unplaced, o.Seconds)
 	for entity, err := range v.Entities() {
 		storetest.Must(f.t, err)
 		kin, err := v.Kin(entity)

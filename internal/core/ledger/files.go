@@ -33,7 +33,7 @@ type files struct {
 // writeBase puts a decoded page in the file cache. If the disk refuses it, the decoded page stays in memory.
 func (f *files) writeBase(w *workspace, m *merger, name string, items []runstore.Item, slice sliceState) *draft {
 	entries := m.entries()
-	w.layBase(entries, m.source())
+	w.layBase(entries, m.source(), f.options)
 	w.SliceSeal = slice.seal
 	w.Lacking = slice.lacking
 	err := f.fileCache.Put(name, w.write)
@@ -71,6 +71,7 @@ func (f *files) reopen(page event.Span, items []runstore.Item, sizes map[string]
 	d := s.baseDraft(name, page, items, f.postingsOf(page, c.entities()))
 	if errSupplement == nil {
 		d.decodedPage = supplement.supplementDraft(d.decodedPage.base, page, items).decodedPage
+		d.notes.Referred = supplement.Notes.Referred
 	}
 	return d, nil
 }

@@ -40,10 +40,10 @@ type list struct {
 }
 
 // layBase readies a file of all of some entries.
-func (y *layout) layBase(entries []*event.Entry, source uint64) {
+func (y *layout) layBase(entries []*event.Entry, source uint64, options Options) {
 	y.describe(entries)
 	y.Source = source
-	y.Notes = notesOf(entries)
+	y.Notes = notesOf(entries, options)
 	for _, e := range entries {
 		key := y.keyOf(e)
 		y.scratch = appendSeen(y.scratch[:0], e.Seen)
@@ -69,8 +69,9 @@ func (y *layout) layBase(entries []*event.Entry, source uint64) {
 
 // laySupplement readies a file of the bodies that a base lacks. The entries are the base's own, so their groups come in
 // the same order.
-func (y *layout) laySupplement(entries []*event.Entry, b *base, inBase []bool) {
+func (y *layout) laySupplement(entries []*event.Entry, b *base, inBase []bool, options Options) {
 	y.describe(entries)
+	y.Notes = pageNotes{Referred: referredIn(entries, options)}
 	y.Base = b.name
 	y.BaseFingerprint = b.fingerprint
 	for i, e := range entries {

@@ -90,6 +90,8 @@ type retiredFile struct {
 type Options struct {
 	// Kinship is the same for the entities that Kin gives together. If it is nil, each stands alone.
 	Kinship func(event.Entity) event.Entity
+	// Refers gives the records that a body names. If it is nil, none does.
+	Refers func(kind string, body []byte) []event.ID
 	// Release is the program's. Indexes that another release stored are made again.
 	Release string
 }
@@ -144,6 +146,8 @@ func (l *Ledger) install(d *draft) {
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		l.enterStamps(&d.stamps, s.page.Term)
 		l.takeNotes(s, &d.notes)
+	} else {
+		l.followPagesEdges(s.page, &d.notes)
 	}
 	volume, bit := volumeOf(s.page)
 	if len(d.postings.Tags) > 0 {

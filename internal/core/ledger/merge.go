@@ -56,7 +56,7 @@ func (f *files) supplement(w *workspace, old *decodedPage, it runstore.Item, ite
 	if anyShared(entries) {
 		return nil, errShared
 	}
-	w.laySupplement(entries, old.base, w.loaded.inBase)
+	w.laySupplement(entries, old.base, w.loaded.inBase, f.options)
 	if err := f.fileCache.Put(supplementName(old.page, items), w.write); err != nil {
 		return nil, err
 	}

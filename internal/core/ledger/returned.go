@@ -26,12 +26,13 @@ type pageNotes struct {
 	Placed   bool            `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
 	Named    []namedCounters `cbor:"4,keyasint,omitempty"`
 	Edges    packed[edge]    `cbor:"5,keyasint,omitempty"` // those that bear on the order
+	Referred []namedCounters `cbor:"6,keyasint,omitempty"` // by bodies, as Named is by edges
 }
 
 // An edge is one event's word that its author was shown another.
 type edge struct{ From, To event.ID }
 
-func notesOf(entries []*event.Entry) (notes pageNotes) {
+func notesOf(entries []*event.Entry, options Options) (notes pageNotes) {
 	var returned []event.Span
 	var named []event.ID
 	for _, e := range entries {
@@ -52,8 +53,16 @@ func notesOf(entries []*event.Entry) (notes pageNotes) {
 		}
 	}
 	notes.Returned = slices.Clone(event.SpansOf(returned...))
-	notes.Named = packNamed(named)
+	notes.Named, notes.Referred = packNamed(named), referredIn(entries, options)
 	return notes
+}
+
+func referredIn(entries []*event.Entry, options Options) []namedCounters {
+	var referred []event.ID
+	for _, e := range entries {
+		referred = append(referred, options.referredBy(&e.Event)...)
+	}
+	return packNamed(referred)
 }
 
 func appendFormer(spans []event.Span, e *event.Entry) []event.Span {

@@ -26,6 +26,9 @@ type Index struct {
 	pulls      pulls
 	pullsStale bool
 
+	skips      []Skip
+	skipsStale map[event.PhoneID]bool
+
 	placements     Placements
 	unlinkedStamps map[event.PhoneID]map[event.Position]unlinkedStamp
 }
@@ -39,7 +42,7 @@ func NewIndexOn(source Source) *Index {
 		loader: loader{source: source}, added: map[event.PhoneID]int{},
 		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
-		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{}, lanes: map[event.ID]*lane{},
+		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{}, lanes: map[event.ID]*lane{}, skipsStale: map[event.PhoneID]bool{},
 	}
 }
 
@@ -110,7 +113,7 @@ func (x *Index) addToBoot(id event.ID, at event.Position) {
 
 // noteAdded has a phone's exceptions worked out again, unless some new stamps simply follow all its others.
 func (x *Index) noteAdded(b *boot, s Stretch) {
-	if s.From <= b.highest || s.Span.First().Before(b.latest) || !b.tip {
+	if s.From != b.highest+1 || s.Span.First().Before(b.latest) || !b.tip {
 		x.touch(b.id.Phone)
 	}
 	x.noteStamped(b.id, s.From)
@@ -146,7 +149,7 @@ func (x *Index) Link(id, after event.ID) {
 
 func (x *Index) touch(phone event.PhoneID) {
 	if phone != 0 { // writes that no phone made have no order among themselves
-		x.dirty[phone] = true
+		x.dirty[phone], x.skipsStale[phone] = true, true
 	}
 }
 

@@ -22,7 +22,7 @@ func Shortfall(h *history.History, awaitsStragglers func() bool) State {
 	case missing > writtenOff:
 		return Gaps
 	}
-	if unsent := h.Unsent(); len(unsent.Lost) > unsent.WrittenOff {
+	if len(h.Unsent().Lost) > 0 {
 		return Gaps
 	}
 	return ""
@@ -54,8 +54,8 @@ func StandingOf(h *history.History, e Evidence) Standing {
 	if e.Shortfall != Rebuilding {
 		unsent = h.Unsent()
 	}
-	missing += len(unsent.Lost)
-	writtenOff += unsent.WrittenOff
+	missing += unsent.Lost.Len() + unsent.WrittenOff.Len()
+	writtenOff += unsent.WrittenOff.Len()
 	st := Standing{
 		State:   cmp.Or(e.Shortfall, Best(e.Roll)),
 		Best:    Best(e.Roll),
@@ -77,8 +77,8 @@ func StandingOf(h *history.History, e Evidence) Standing {
 	if lacked := h.FormerGaps().Len(); lacked > 0 && st.State != Rebuilding {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries of a former site that are not here; import an export that has them", lacked))
 	}
-	if unsent.Awaited > 0 {
-		st.Except = append(st.Except, fmt.Sprintf("%d records that others name, and that have not arrived", unsent.Awaited))
+	if len(unsent.Awaited) > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d records that others name, and that have not arrived", unsent.Awaited.Len()))
 	}
 	if e.Voided > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", e.Voided))

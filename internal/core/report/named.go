@@ -5,19 +5,20 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
 // mostNamedListed bounds the list of named gaps, since finding each one's chart may take a read of a page.
 const mostNamedListed = 1000
 
-// A NamedGap is a record that another names by id, and that is not here. Nothing else is known of it.
+// A NamedGap is a record that is not here, and that another names or its phone's later writes show. Nothing else is known of it.
 type NamedGap struct {
 	ID     event.ID `json:"id"`
 	Author string   `json:"author"`
-	// Entity is the chart of the record that names it.
+	// Entity is the chart of the record that names it. Like NamedBy, it is empty if none does, and the record may then be on any.
 	event.Entity
-	NamedBy    event.ID `json:"named_by"`
+	NamedBy    event.ID `json:"named_by,omitzero"`
 	WrittenOff bool     `json:"written_off,omitempty"`
 }
 
@@ -32,9 +33,24 @@ func (s *Snapshot) namedGaps() ([]NamedGap, error) {
 	}
 	gaps := []NamedGap{}
 	err := s.Naming(slices.SortedFunc(maps.Keys(pages), event.CompareSpans), wanted, func(id event.ID, by *event.Entry) {
+		if _, unlisted := wanted[id]; !unlisted {
+			return
+		}
 		delete(wanted, id)
 		gaps = append(gaps, NamedGap{ID: id, Author: s.Author(id), Entity: by.Entities[0], NamedBy: by.ID, WrittenOff: s.unsentOff.Has(id)})
 	})
+	var skipped stretch.Ranges
+	for _, skip := range s.skipped {
+		skipped = skipped.Union(skip.IDs)
+	}
+	for id := range skipped.All() {
+		if len(gaps) >= mostNamedListed {
+			break
+		}
+		if _, named := s.awaited[id]; !named {
+			gaps = append(gaps, NamedGap{ID: id, Author: s.Author(id), WrittenOff: s.unsentOff.Has(id)})
+		}
+	}
 	slices.SortFunc(gaps, func(a, b NamedGap) int { return a.ID.Compare(b.ID) })
 	return gaps, err
 }

@@ -29,6 +29,7 @@ type Snapshot struct {
 	writtenOff event.Spans
 	formerGaps event.Spans
 	awaited    ledger.Awaited
+	skipped    []history.Skipped
 	unsentOff  stretch.Ranges
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
@@ -82,7 +83,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 	s.afterFormerGaps = h.Roster.AfterFormerGaps()
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
-		s.awaited, s.unsentOff = h.Ledger.Awaited(), h.Roster.UnsentWrittenOff()
+		s.awaited, s.skipped, s.unsentOff = h.Named(), h.Skipped(), h.Roster.UnsentWrittenOff()
 	}
 	for _, m := range h.Roster.Members() {
 		s.members[m.Line] = m

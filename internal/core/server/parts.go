@@ -135,7 +135,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	runs.Salvage(members)
 	options := ledger.Options{Release: s.cfg.Release}
 	if s.cfg.Care != nil {
-		options.Kinship = s.cfg.Care.Kinship
+		options.Kinship, options.Refers = s.cfg.Care.Kinship, s.cfg.Care.Refers
 	}
 	s.memory = memory{
 		history:  history.Open(members, runs, s.fileCache, options),

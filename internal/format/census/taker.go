@@ -25,6 +25,8 @@ type Care interface {
 	Routine(kind string) bool
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
 	Attachment(kind string) bool
+	// Refers gives the phones' records that a body names, as a dose does its order.
+	Refers(kind string, body []byte) []event.ID
 	// Keep marks the entries of an entity's history that care needs, with so many of the newest others. With none of
 	// those, it marks only what another ward would need to take the patient over.
 	Keep(entity event.Entity, history []event.Entry, recent int) []bool

@@ -33,10 +33,11 @@ func (keys) RelicSections(event.Term, event.Spans) []event.Hash { return nil }
 // care takes every chart to be in use, and reads "p-1" as "P-1".
 type care struct{}
 
-func (care) NewJudge() census.Judge { return care{} }
-func (care) Essential(string) bool  { return false }
-func (care) Attachment(string) bool { return false }
-func (care) Edition() int           { return 1 }
+func (care) NewJudge() census.Judge           { return care{} }
+func (care) Essential(string) bool            { return false }
+func (care) Attachment(string) bool           { return false }
+func (care) Refers(string, []byte) []event.ID { return nil }
+func (care) Edition() int                     { return 1 }
 
 func (care) Routine(kind string) bool { return kind == "note" }
 

@@ -31,6 +31,7 @@ type Chart struct {
 	Through  event.Position // the last that the server knew of
 	Cleared  event.Spans    // the written-off positions that can hide no entry of this chart
 	Sought   event.Spans    // as a report.Snapshot gives it
+	Unsent   bool           // it may lack a write that never reached a server, whatever its standing
 }
 
 // MaxChart bounds a chart's canonical bytes.

@@ -22,6 +22,7 @@ func (care) Essential(kind string) bool               { return kind == essential
 func (care) Edition() int                             { return 1 }
 func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
+func (care) Refers(string, []byte) []event.ID         { return nil }
 func (care) Lapses(event.Entity, string) bool         { return false }
 func (care) Abridger(event.Entity, int) event.Thinner { return nil }
 

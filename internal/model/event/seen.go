@@ -21,6 +21,16 @@ func (s Seen) reaches(at Position) bool {
 	return s.All.Overlaps(onward) || s.Essential.Overlaps(onward)
 }
 
+// Last is the latest position among them, or zero.
+func (s Seen) Last() (last Position) {
+	for _, set := range [...]Spans{s.All, s.Essential} {
+		if len(set) > 0 && last.Before(set[len(set)-1].Last()) {
+			last = set[len(set)-1].Last()
+		}
+	}
+	return last
+}
+
 func (s Seen) has(at Position) bool { return s.All.Has(at) || s.Essential.Has(at) }
 
 // Outdistances reports whether a term is too old for its absence to mean that the author had not heard of it.

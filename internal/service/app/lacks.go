@@ -37,6 +37,7 @@ type answer struct {
 	heard    time.Time
 	standing string // the chart's own; empty until it has come
 	mayLack  bool
+	unsent   bool // as in wire.Chart
 }
 
 // fetch completes the charts that staff have open.
@@ -64,7 +65,7 @@ func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration
 		a.answers[entity] = last
 	}
 	// The site can fall short and be whole again between two syncs, so a doubt that no sync has shown may be over.
-	passing := last.standing == rebuilding || last.standing != whole && last.site == whole
+	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsent
 	final = last.standing != "" && !passing && a.listed.fresh() &&
 		!a.files().Card(entity).Owed && !a.files().Behind(entity)
 	if !final && time.Since(last.asked) >= period {
@@ -112,7 +113,7 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentenc
 		brief = brief || n > 0 && a.files().Card(entity).Owed
 		unchecked = unchecked || standing == checking
 		doubt.Rebuilding = doubt.Rebuilding || standing == rebuilding
-		doubt.Gaps = doubt.Gaps || standing == gaps && !named
+		doubt.Gaps = doubt.Gaps || standing == gaps && !named || a.answers[entity] != nil && a.answers[entity].unsent
 		if standing == caughtUp {
 			doubt.Unheard = uncounted
 		}

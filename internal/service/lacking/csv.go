@@ -1,6 +1,7 @@
 package lacking
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"strconv"
@@ -23,7 +24,7 @@ func (l List) WriteCharts(w io.Writer) error {
 		rows = append(rows, slices.Concat(row, latest, []string{strconv.FormatBool(c.PlaceUnsure)}))
 	}
 	for _, gap := range l.Named {
-		rows = append(rows, []string{gap.Key, gap.Type, "", "", "", "", "1", "not known; its id is " + gap.ID.String(), gap.Author, ""})
+		rows = append(rows, []string{gap.Key, cmp.Or(gap.Type, "any chart may lack this"), "", "", "", "", "1", "not known; its id is " + gap.ID.String(), gap.Author, "", ""})
 	}
 	if l.Uncounted > 0 {
 		rows = append(rows, []string{"", "any chart may lack these", "", "", "", "", strconv.Itoa(l.Uncounted), "", "", "", ""})

@@ -151,10 +151,10 @@ export function missingScreen() {
 function namedCard(gaps) {
   return card(
     `Records that have not arrived: ${number(gaps.length)}`,
-    h("p", { class: "quiet" }, "Other records name these. Ask their authors what they wrote."),
+    h("p", { class: "quiet" }, "Other records name or follow these. Ask their authors what they wrote."),
     table(
       ["Chart", "Written by", "Id", ""],
-      gaps.map((gap) => [gap.key, gap.author, gap.id, gap.written_off ? "Written off" : ""]),
+      gaps.map((gap) => [gap.key || "Any chart", gap.author, gap.id, gap.written_off ? "Written off" : ""]),
     ),
   );
 }
