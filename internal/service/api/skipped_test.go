@@ -34,7 +34,8 @@ func TestAHoleInAPhonesCountersIsListedAndMarksCharts(t *testing.T) {
 	s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
 
 	s.do(request{path: v1 + "write-offs", body: `{"gaps":true}`})
-	s.expect(request{path: v1 + "writes", key: "P-3", body: line("P-3", "register", `{"ward":"1"}`)}, 200, nil)
+	newcomer := must(event.ParseWrite([]byte(line("P-3", "register", `{"ward":"1"}`))))
+	check(s.api.do(t.Context(), func(srv *server.Server) { must(srv.Submit("P-3", newcomer)) }))
 	s.await(v1+"status", fields{"state": "whole", "events": "3", "except": "1 missing entries, written off"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"": "may belong to this chart"})
 	s.expect(request{path: v1 + "charts/patient/P-3"}, 200, fields{"": "Nothing is missing"})
