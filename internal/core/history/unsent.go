@@ -69,7 +69,8 @@ type Skipped struct {
 	WrittenOff bool           // all of them
 }
 
-// Skipped leaves out the writes that are probably in an absent page, which is listed already.
+// Skipped leaves out the writes that are probably in an absent page, which is listed already. It leaves out a former site's
+// too, since an import counts what it lacks by that site's positions.
 func (h *History) Skipped() (all []Skipped) {
 	skips := h.Ledger.Skips()
 	if len(skips) == 0 || h.Only != nil {
@@ -78,7 +79,7 @@ func (h *History) Skipped() (all []Skipped) {
 	unindexed := h.unindexed()
 	for _, skip := range skips {
 		between := func(s event.Span) bool { return skip.Previous.Before(s.Last()) && s.First().Before(skip.Next) }
-		if slices.ContainsFunc(unindexed, between) {
+		if _, enrolled := h.Roster.Member(skip.First.Phone); !enrolled || slices.ContainsFunc(unindexed, between) {
 			continue
 		}
 		if ids := h.absentOf(skip); len(ids) > 0 {
