@@ -65,7 +65,7 @@ func twinIndex(data []byte, first event.Position, count int) []event.Entry {
 	}
 	if data[0] == 5 {
 		x.fieldsTwin = fieldsTwin{edgeAuthors: x.fresh(), habits: map[string]int{}, numbers: map[[2]int]uint64{}, mentions: map[uint64][]event.ID{}}
-		x.fieldsTwin.charts = map[uint64][]event.Event{}
+		x.charts = map[uint64][]event.Event{}
 	}
 	entries := make([]event.Entry, count)
 	for i := range entries {
