@@ -8,10 +8,26 @@ import (
 )
 
 // drugList folds the patient's orders, doses and allergies.
-func (p person) drugList() *drugs.List {
+func (p person) drugList() *drugs.List { return p.drugListBy(p.stayEnds()) }
+
+// DrugsOnLeaving folds a patient's drugs as if their last stay went on, which is how the next site takes them over.
+func (s Site) DrugsOnLeaving(key string) (*drugs.List, error) {
+	p, err := s.person(key)
+	if err != nil {
+		return nil, err
+	}
+	return p.drugListBy(func(r *record.Record) *record.Record {
+		if p.stays.InLast(r) {
+			return nil
+		}
+		return p.stays.End(r)
+	}), nil
+}
+
+func (p person) drugListBy(stayEnd func(*record.Record) *record.Record) *drugs.List {
 	return drugs.Fold(drugs.Chart{
 		Site: p.site(), History: p.History, Chains: p.family.Chains, Knowledge: p.Knowledge, Describe: Describe, Relatives: p.Relatives(),
-		StayEnd: p.stayEnds(), Unfiled: p.stays.Unfiled, MayHaveEnded: p.stays.MayHaveEnded(),
+		StayEnd: stayEnd, Unfiled: p.stays.Unfiled, MayHaveEnded: p.stays.MayHaveEnded(),
 	}, p.family.drugTable)
 }
 

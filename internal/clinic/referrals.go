@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -48,19 +50,29 @@ func describeLetter(r *record.Record) phrase.Phrase {
 		phrase.Label("referral.contact", r.Field("contact")), phrase.Label("referral.contactThere", r.Field("contact_there")))
 }
 
-// endedBySender raises what still stands here, though a later referral says that its sender has stopped or corrected it.
-// The patient is now in this site's care, so its own staff decide.
-func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
-	changedBySender(in, h)
-	usedMeanwhile(in, h)
-	endings, withdrawals, stops := map[string]*record.Record{}, map[string]*record.Record{}, map[string]*record.Record{}
-	for _, r := range h.Of(record.KindReferred) {
-		ended := r.Field(record.FieldEnds)
-		if ended == "" {
-			continue
+// raiseReferred raises what the referrals that were taken in leave for staff here to decide.
+func (p person) raiseReferred(in *record.Inbox, list *drugs.List) {
+	changedBySender(in, p.History)
+	usedMeanwhile(in, p.History)
+	ordersEndedBySender(in, p.History, list, withdrawnBySender(in, p.History))
+	for _, cover := range p.stays.Last().Records.Covers() {
+		if record.InFuture(cover.Made(), cover.Written()) && p.stays.Last().Discharge == nil {
+			in.Raise(record.AlertClock, ClockAhead(cover.Made()-cover.Written()), record.History{cover}, Describe)
 		}
-		endings[ended], stops[r.Field(record.FieldCourse)] = r, r
-		if r.Field("kind") == record.KindCorrection {
+	}
+}
+
+// ClockAhead tells of a file that was made so many milliseconds after it was taken in.
+func ClockAhead(ms int64) phrase.Phrase {
+	return phrase.Label("alert.senderClock", words.Duration(time.Duration(ms)*time.Millisecond))
+}
+
+// withdrawnBySender raises what still stands here, though a later referral says that its sender has corrected it.
+// The patient is now in this site's care, so its own staff decide. It gives the withdrawals, by what they end.
+func withdrawnBySender(in *record.Inbox, h record.History) map[string]*record.Record {
+	withdrawals := map[string]*record.Record{}
+	for _, r := range h.Of(record.KindReferred) {
+		if ended := r.Field(record.FieldEnds); ended != "" && r.Field("kind") == record.KindCorrection {
 			if origin, _, _ := strings.Cut(r.Origin(), record.Withdrawn); record.SiteOf(ended) != record.SiteOf(origin) {
 				// It is this site's own record, which has all its facts, and may have been restated for a later stay.
 				withdrawals[origin], ended = r, record.Original(ended)
@@ -68,27 +80,22 @@ func endedBySender(in *record.Inbox, h record.History, list *drugs.List) {
 			withdrawals[ended] = r
 		}
 	}
-	if len(endings) == 0 {
-		return
-	}
-	raise := func(r, ending *record.Record) {
-		if ending != nil && r.Stands() {
-			in.Raise(record.AlertReferral, phrase.Say("alert.endedBySender"), record.History{r, ending}, Describe)
-		}
+	if len(withdrawals) == 0 {
+		return nil
 	}
 	for _, r := range h {
 		// A file's details are not withdrawn with the registration that began the sender's stay: later files change them.
 		changeable := record.OfFile(r.Origin()) && !strings.HasSuffix(r.Origin(), record.Arrival)
-		if !changeable && (r.Kind != record.KindReferred || r.Field("kind") != record.KindCorrection) {
-			raise(r, cmp.Or(withdrawals[record.Original(r.Origin())], withdrawals[r.Identity()]))
+		if r.Stands() && !changeable && (r.Kind != record.KindReferred || r.Field("kind") != record.KindCorrection) {
+			raiseEnded(in, r, cmp.Or(withdrawals[record.Original(r.Origin())], withdrawals[r.Identity()]))
 		}
 	}
-	for _, order := range list.OpenOrders() {
-		ending := endings[order.Field("continues")]
-		if stop := cmp.Or(stops[order.Course()], withdrawals[order.Field(record.FieldCourse)]); ending == nil && stop != nil && !order.GoesBy(stop) {
-			ending = stop
-		}
-		raise(order, ending)
+	return withdrawals
+}
+
+func raiseEnded(in *record.Inbox, r, ending *record.Record) {
+	if ending != nil {
+		in.Raise(record.AlertReferral, phrase.Say("alert.endedBySender"), record.History{r, ending}, Describe)
 	}
 }
 

@@ -198,7 +198,7 @@ export interface Order {
   unchecked?: boolean;
   allergy?: string;
   due_state: "yes" | "no" | "unknown";
-  unknown_why?: "lost" | "offline" | "rebuilding" | "unheard" | "unfiled" | "parted" | "timing" | "clock";
+  unknown_why?: "lost" | "offline" | "rebuilding" | "unheard" | "unfiled" | "parted" | "referred" | "timing" | "clock";
   expected_at?: number;
   not_before?: number;
   recent_doses?: { at: number; amount: number; unit: string }[];

@@ -107,15 +107,35 @@ func (o *order) nextOfCourse(ofDrug []*dose) int64 {
 // waitsAfter reports whether a course must wait for its interval after a dose of its drug. A dose of an order that runs
 // beside it, such as a top-up or an evening's other amount, does not delay it.
 func (o *order) waitsAfter(d *dose) bool {
-	replaced := d.order != nil && (d.order.Stopped || d.order.record.Struck || d.order.EndsAt != 0 && d.order.EndsAt <= o.StartsAt)
-	route := compareRoutes(d.asOrdered().Route, o.Route)
-	switch {
-	case d.At <= o.Time:
-		return route != differ || replaced // a drug is often switched from one route to another
-	case d.order == nil:
-		return route == agree && !d.isExtra()
+	if waited, known := o.waitedAfter(d); known {
+		return waited
 	}
-	return route == agree && (replaced || o.sameRegimen(&d.order.Prescription))
+	return o.waitsAfterOwn(d)
+}
+
+// waitsAfterOwn is waitsAfter, by this site's orders alone.
+func (o *order) waitsAfterOwn(d *dose) bool {
+	cameTogether := d.order != nil && o.continues() && d.order.continues() && !o.replaces(d) // whichever was continued first
+	switch {
+	case d.At <= o.Time && !cameTogether:
+		return compareRoutes(d.asOrdered().Route, o.Route) != differ || o.replaces(d) // a drug is often switched from one route to another
+	case d.order == nil:
+		return o.sharesRoute(d) && !d.isExtra()
+	}
+	return o.sharesRoute(d) && (o.replaces(d) || o.sameRegimen(&d.order.Prescription))
+}
+
+func (o *order) sharesRoute(d *dose) bool {
+	return compareRoutes(d.asOrdered().Route, o.Route) == agree
+}
+
+// replaces reports whether a dose's order has ended, other than by the discharge that ended this one too.
+func (o *order) replaces(d *dose) bool {
+	old := d.order
+	if old == nil {
+		return false
+	}
+	return old.Stopped && (!old.Lapsed || old.lapsedBy != o.lapsedBy) || old.record.Struck || old.EndsAt != 0 && old.EndsAt <= o.StartsAt
 }
 
 // isExtra reports whether staff have said that the dose is under no order.

@@ -39,6 +39,7 @@ func (l *List) fileDoses() {
 			}
 		}
 	}
+	l.inheritDoses()
 	for _, o := range l.orders {
 		o.lastUnnamed = lastUnnamed[o.drugKey]
 		if o.Shape == Infusion {

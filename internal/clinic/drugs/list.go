@@ -50,7 +50,9 @@ type List struct {
 type order struct {
 	Order
 	record  *record.Record
-	stop    *record.Record // the earliest that has stopped it, or nil
+	stop    *record.Record  // the earliest that has stopped it, or nil
+	earlier *order          // the one before it of its course, or nil
+	delays  map[string]bool // as in record.Offer
 	name    *name
 	doses   []*dose
 	unfiled []*dose        // those that may be its own
@@ -81,6 +83,7 @@ func Fold(c Chart, table *Table) *List {
 	l.replaceVersions()
 	l.endOrders()
 	l.readDoses()
+	l.readCourses()
 	l.adoptParted()
 	l.fileDoses()
 	for _, o := range l.orders {

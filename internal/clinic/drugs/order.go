@@ -82,6 +82,8 @@ type Order struct {
 	RunningRate  string    `json:"running_rate,omitempty"`
 
 	drugKey   string
+	course    string
+	ownDoubt  bool // it is in doubt for a reason that not every order shares
 	stoppedAt int64
 	lapsedBy  event.ID // the discharge that ended its stay
 	ownDose   int64    // when the last dose under this order was given

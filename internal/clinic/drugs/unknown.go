@@ -18,6 +18,7 @@ const (
 	WhyLost       = "lost"       // a record that is missing may be its dose
 	WhyRebuilding = "rebuilding" // the server is still gathering records
 	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
+	WhyReferred   = "referred"   // the site that referred the patient could not tell
 	WhyUnheard    = "unheard"    // a phone that fell silent in use, or in an outage, may hold the dose
 )
 
@@ -82,6 +83,7 @@ func (l *List) markUnknown() {
 		o.allowFor(l.chart.Site.Doubt)
 	}
 	l.doubtMisdated()
+	l.doubtReferred()
 }
 
 // doubt marks an open order as one that may have a later dose than the chart shows. It marks a lapsed one too, since that
@@ -91,6 +93,7 @@ func (o *Order) doubt(why string) {
 		return
 	}
 	o.DosesUnknown, o.UnknownWhy = true, cmp.Or(o.UnknownWhy, why)
+	o.ownDoubt = o.ownDoubt || why != WhyOffline && why != WhyRebuilding
 	if o.DueState == DueYes {
 		o.DueState, o.ExpectedAt, o.DueAt = DueUnknown, o.DueAt, 0
 	}

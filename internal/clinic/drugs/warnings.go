@@ -67,6 +67,7 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 	limits := l.table.limitsOf(d.name, full.Route)
 	if o := d.order; o != nil {
 		warnings = append(warnings, cmp.Or(notAsOrdered(full.Dose, o.Dose), notAsOrdered(d.Rate, o.Rate)))
+		warnings = append(warnings, phrase.When(o.UnknownWhy == WhyReferred || o.UnknownWhy == WhyClock, phrase.Label("warning.lastDoseUnknown", o.UnknownWhy)))
 	} else {
 		warnings = append(warnings, l.unknownDrug(full.Drug))
 	}

@@ -157,6 +157,9 @@ func (r *Record) DoneEarlier() bool {
 	if !stated {
 		return false
 	}
+	if r.Kind == KindVitals && at <= r.Time && r.Origin() != "" {
+		return true // whoever took the file in did not take the reading
+	}
 	margin := AtTheTime.Milliseconds()
 	slowClock := at >= r.Time+margin && r.ClockJumped() && (r.Position.Seq == 0 || at <= r.writtenBy()-margin)
 	return at <= r.Time-margin || slowClock

@@ -20,6 +20,7 @@ const (
 	FieldSaw        = "referred_saw"      // names the records of its kind that the original's author had seen
 	FieldCourse     = "referred_order"    // names the Course that an order, a dose or a stop is part of
 	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
+	FieldDoubt      = "doubt"             // why the sender could not tell whether an offered order had been given
 	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
 	FieldHazards    = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
 	FieldRecorder   = "referred_recorder" // who typed the original in the name of another
@@ -88,7 +89,7 @@ func (r *Record) Referred() *Record {
 // heldElsewhere is Held for a copy that could replace or repeat an earlier record. What counts is what its author had seen
 // at the other site, and not what was on the chart of whoever took the file in.
 func (r *Record) heldElsewhere(earlier *Record) (held, applies bool) {
-	if r.Kind != earlier.Kind || r.Kind != KindTriage && r.Kind != KindDose && r.Kind != KindRegister || r.Origin() == "" {
+	if r.Kind != earlier.Kind || r.Kind != KindTriage && r.Kind != KindDose && r.Kind != KindRegister || r.Origin() == "" || r.Origin() == earlier.Origin() {
 		return false, false
 	}
 	return SiteOf(r.Origin()) == SiteOf(earlier.Origin()) || r.SawElsewhere(earlier.Identity()), true
@@ -100,7 +101,7 @@ func (r *Record) SawElsewhere(identity string) bool {
 }
 
 // markRepeats marks each copy of an original but the first, since two phones with no server can both take in one referral.
-// It also marks a copy that has come home to its original.
+// It also marks a copy that has come home to its original. An arrival in another ward is no repeat: the ward is this site's word.
 func (h History) markRepeats(struck map[event.ID]bool) {
 	if !slices.ContainsFunc(h, func(r *Record) bool { return r.Kind == KindReferralReceived }) {
 		return
@@ -109,16 +110,20 @@ func (h History) markRepeats(struck map[event.ID]bool) {
 	for _, r := range h {
 		byID[r.ID] = r
 	}
-	met := map[[2]string]bool{}
+	met := map[[3]string]bool{}
 	for _, r := range h {
 		if origin := r.Origin(); origin != "" {
-			if met[[2]string{origin, r.Kind}] || r.repeats(byID[idIn(origin)]) {
+			name := [3]string{origin, r.Kind, r.Field("ward")}
+			if met[name] || r.repeats(byID[idIn(origin)]) {
 				struck[r.ID] = true
 			}
-			met[[2]string{origin, r.Kind}] = true
+			met[name] = true
 		}
 	}
 }
+
+// OriginalID is the id of the record that this one is a copy of, or else its own.
+func (r *Record) OriginalID() event.ID { return cmp.Or(idIn(Original(r.Origin())), r.ID) }
 
 // idIn gives the id that an original has at its own site. It is zero if the origin has a suffix.
 func idIn(origin string) (id event.ID) {

@@ -175,6 +175,8 @@ func showsPresence(r *record.Record) bool {
 	switch r.Kind {
 	case record.KindMove:
 		return !r.Missing && !isPlan(r)
+	case record.KindReferralReceived: // it would have admitted the patient, had their discharge been recorded
+		return !r.Missing
 	case record.KindTask: // any other may be planned for a patient who has left
 		task := event.PlainName(r.Field("task"))
 		return (task == "tourniquet" || task == "packs") && r.Field("done") == ""

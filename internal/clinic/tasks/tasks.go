@@ -81,10 +81,11 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 		record event.ID
 	}
 	done := map[closing]bool{}
-	referred, earlier := map[event.ID]bool{}, map[event.ID]bool{}
+	referred, earlier, originals := map[event.ID]bool{}, map[event.ID]bool{}, map[event.ID]event.ID{}
 	for _, r := range chart {
 		if r.Kind == record.KindTask || r.Kind == record.KindSurgery {
 			referred[r.ID], earlier[r.ID] = r.Field(record.FieldOrigin) != "", !inLastStay(r)
+			originals[r.ID] = r.OriginalID()
 		}
 		switch {
 		case !r.Stands():
@@ -99,9 +100,9 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 		}
 	}
 	// A referral that brings a patient back restates the tasks that they left with. Each is still one task.
-	first := map[Task]closing{}
+	first := map[closing]closing{}
 	for _, t := range open.Recorded {
-		fact, own := Task{Kind: t.Kind, Text: t.Text, Since: t.Since}, closing{t.Kind, t.Record}
+		fact, own := closing{t.Kind, originals[t.Record]}, closing{t.Kind, t.Record}
 		if original, met := first[fact]; met && referred[t.Record] && earlier[original.record] {
 			done[own] = done[own] || done[original]
 			done[original] = true

@@ -26,7 +26,9 @@ func (a *App) refer(asked ReferralToMake) (referral.Made, error) {
 	if !chart.Complete || slices.ContainsFunc(chart.Chains, leavesOut) {
 		cover.Lacks = []string{referral.LacksRecords}
 	}
-	contents, err := referral.Gather(a.site(), engine.Site, a.open.patient, cover)
+	site := a.site()
+	site.Doubt = a.doubtOfDoses(chart.Chains)
+	contents, err := referral.Gather(site, engine.Site, a.open.patient, cover)
 	if err != nil {
 		return referral.Made{}, err
 	}
@@ -62,7 +64,7 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 	knows := func(wristband string) bool {
 		band := patient(wristband)
 		standing, named := c.judge(band, engine)
-		if c.unread || standing != whole {
+		if c.unread || standing != whole || record.AwaitsReview([]event.Entity{band}, c.silences(engine)...) {
 			return false
 		}
 		if serving(engine) {
@@ -71,7 +73,7 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 		c.askHub([]event.Entity{band})
 		return !c.files().MayHaveMissed(band) && !c.lacksSaved(engine) && !c.files().Card(band).Met
 	}
-	return referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows}, contents)
+	return referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows, Now: c.siteNow()}, contents)
 }
 
 // admit takes a referral into this phone's ward, and gives the patient's wristband once it is all on the disk.

@@ -128,7 +128,11 @@ func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, 
 	j.kin = cases.NewKin(j.view.Kin)
 	j.Site = j.view.Site(j.kin.Of)
 	var weight int64
+	read := map[event.Entity][]event.Entry{} // so that every fold is of the same records
 	j.Read = func(entity event.Entity) ([]event.Entry, error) {
+		if entries, known := read[entity]; known {
+			return entries, nil
+		}
 		var load func() (server.Chart, error)
 		var weigh func() int64
 		tooLong := false
@@ -154,7 +158,10 @@ func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, 
 		if record.TypeOf(entity) == record.PatientType {
 			j.weigh(entity.Key, chart, awaitsReview[record.KeyOf(entity.Key)])
 		}
-		return chart.Entries, errors.Join(err, j.kin.Err)
+		if err = errors.Join(err, j.kin.Err); err == nil {
+			read[entity] = chart.Entries
+		}
+		return chart.Entries, err
 	}
 	return j, nil
 }
@@ -230,7 +237,7 @@ func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (ad
 	}
 	_, siteKey, _ := site.view.Signer()
 	knows := func(wristband string) bool { return site.known[wristband] }
-	admitted.Intake, err = referral.Plan(referral.Receiver{Site: site.Site, Key: siteKey, Knows: knows}, contents)
+	admitted.Intake, err = referral.Plan(referral.Receiver{Site: site.Site, Key: siteKey, Knows: knows, Now: site.view.Now.UnixMilli()}, contents)
 	english.Fill(&admitted)
 	if err != nil || request.DryRun {
 		return admitted, badIfRefused(err)

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
@@ -85,6 +87,8 @@ type Line struct {
 	Ends string `json:"ends,omitempty"`
 	// Course is the Origin of the first order of those that an order, a dose or a stop belongs with.
 	Course string `json:"course,omitempty"`
+	// Delays says whether an order waited after each of its drug's last doses, by their Origins.
+	Delays map[string]bool `json:"delays,omitempty"`
 	// Saw has the Origins of the last registrations, triages or doses that the author of one had seen.
 	Saw []string `json:"saw,omitempty"`
 }
@@ -104,15 +108,26 @@ func bodyOf(all fields) json.RawMessage {
 	return body
 }
 
+// withField gives a body with one more field.
+func withField(body json.RawMessage, name string, value any) json.RawMessage {
+	all := fields{}
+	for name, value := range gjson.ParseBytes(body).Map() {
+		all[name] = json.RawMessage(value.Raw)
+	}
+	all[name] = value
+	return bodyOf(all)
+}
+
 // Says puts a cover in words: who signed it, whether it is complete, and what its letter says.
 func (c Cover) Says() phrase.Phrase {
 	body, _ := json.Marshal(c) // it has only texts, numbers and valid JSON
 	return clinic.Describe(record.Draft(record.KindReferralReceived, body))
 }
 
-// OrderInWords puts one of a cover's Orders in words.
-func (l Line) OrderInWords() phrase.Phrase {
-	r := record.Draft(record.KindOrder, l.Body)
+// offerInWords puts one of a cover's Orders in words.
+func offerInWords(r *record.Record) phrase.Phrase {
 	state := phrase.Join(phrase.Colon, phrase.Label("referral.state", r.Field("state")), r.Field("reason"))
-	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(state))
+	remarks := phrase.Join(phrase.Semicolon, state, phrase.When(r.Field(record.FieldDoubt) != "", phrase.Say("referral.doubted")),
+		phrase.Label("referral.passedOn", r.Field(record.FieldOriginSite)))
+	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(remarks))
 }

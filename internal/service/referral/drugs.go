@@ -11,39 +11,47 @@ import (
 )
 
 // addDoses restates the doses, given or withheld, that the next ones depend on: each drug's last, all those of the last day,
-// and those that say how each offered order stands.
-func (g *gatherer) addDoses(table *drugs.Table) {
-	p := g.patient
-	orders, lastOf, needed := map[event.ID]drugs.Order{}, map[event.ID]event.ID{}, map[event.ID]bool{}
-	for _, o := range p.Orders {
-		orders[o.ID] = o
+// and those that say how each offered order stands. It follows addOrders.
+func (g *gatherer) addDoses() {
+	doses := g.drugs.Doses()
+	courseOf := func(d drugs.Dose) string {
+		if r := g.own[d.ID]; r != nil && g.own[d.Order] == nil {
+			return r.Field(record.FieldCourse)
+		}
+		return g.orders[d.Order].Course()
 	}
-	for _, course := range p.Courses {
+	latest, lastOf, needed := map[string]drugs.Order{}, map[string]event.ID{}, map[event.ID]bool{} // the first two are by course
+	for _, o := range g.drugs.Orders() {
+		latest[o.Course()] = o
+	}
+	for _, course := range g.drugs.Courses() {
 		needed[course.Doses.Last().ID] = true
 	}
-	for _, d := range p.Doses {
-		lastOf[d.Order] = d.ID
+	for _, d := range doses {
+		lastOf[courseOf(d)] = d.ID
 	}
 	foreign := record.Tail(slices.DeleteFunc(g.ofKind(record.KindDose), func(r *record.Record) bool { return r.Origin() == "" }), 8*mostSeen)
-	rates := map[event.ID]string{} // of each running infusion
-	for _, d := range p.Doses {
-		o, r := orders[d.Order], g.own[d.ID]
+	rates := map[string]string{} // of each running infusion
+	for _, d := range doses {
+		o, r, course := g.orders[d.Order], g.own[d.ID], courseOf(d)
 		switch {
 		case o.Shape != drugs.Infusion: // whose amount is the whole bag's
 			d.Dose = cmp.Or(d.Dose, o.Dose)
 		case d.Given:
-			d.Rate = cmp.Or(d.Rate, rates[o.ID], o.Rate)
-			rates[o.ID] = d.Rate
+			d.Rate = cmp.Or(d.Rate, rates[course], o.Rate)
+			rates[course] = d.Rate
 		default:
-			delete(rates, o.ID)
+			delete(rates, course)
 		}
-		recent := d.At > g.Cover.Made-(24*time.Hour).Milliseconds()
-		halted := d.Given && o.Withheld != nil && o.Withheld.ID == d.ID // by the same FHIR resource
-		if lastOf[o.ID] == d.ID {
-			d.At = max(d.At, o.RunningSince) // one that resumes an infusion may give the time of its first start
+		recent, now := d.At > g.Cover.Made-(24*time.Hour).Milliseconds(), latest[course]
+		halted := d.Given && now.Withheld != nil && now.Withheld.ID == d.ID // by the same FHIR resource
+		if lastOf[course] == d.ID {
+			d.At = max(d.At, now.RunningSince) // one that resumes an infusion may give the time of its first start
 		}
-		telling := g.offers(o) && (lastOf[o.ID] == d.ID || d.At == o.RunningSince || halted)
-		if r == nil || !recent && !telling && !needed[d.ID] {
+		offered := slices.ContainsFunc(g.Cover.Orders, func(l Line) bool { return l.Course == g.id.abroad(course) })
+		telling := offered && (lastOf[course] == d.ID || d.At == now.RunningSince || halted)
+		waits := func(order Line) bool { return order.Delays[g.id.abroad(r.Identity())] }
+		if r == nil || !recent && !telling && !needed[d.ID] && !slices.ContainsFunc(g.Cover.Orders, waits) {
 			continue
 		}
 		drug := cmp.Or(d.Drug, o.Drug)
@@ -51,23 +59,19 @@ func (g *gatherer) addDoses(table *drugs.Table) {
 		if !d.Given {
 			body["given"], body["reason"] = false, d.Reason
 		}
-		course, shape := r.Field(record.FieldCourse), r.Field(record.FieldShape)
-		if order := g.own[o.ID]; order != nil {
-			course, shape = order.Course(), o.Shape
-		}
-		beside := func(o drugs.Order) bool { return g.offers(o) && o.Time <= d.At && table.SameDrug(o.Drug, drug) }
+		beside := func(o drugs.Order) bool { return o.Time <= d.At && g.drugs.SameDrug(o.Drug, drug) }
 		cameAsExtra := r.Origin() != "" && r.Field("order") == drugs.NoOrder
-		if course == "" && len(d.CouldBe) == 0 && (cameAsExtra || slices.ContainsFunc(p.Orders, beside)) {
+		if course == "" && len(d.CouldBe) == 0 && (cameAsExtra || slices.ContainsFunc(g.offered, beside)) {
 			body["order"] = drugs.NoOrder // a top-up, which puts off no order's next dose
 		}
-		body[record.FieldShape] = shape
+		body[record.FieldShape] = cmp.Or(o.Shape, r.Field(record.FieldShape))
 		line := g.addCurrent(r, "", record.KindDose, d.At, body)
 		line.Course = g.id.abroad(course)
 		line.Saw = g.seenBy(r, slices.DeleteFunc(slices.Clone(foreign), func(other *record.Record) bool {
 			named := drugs.DrugOf(cmp.Or(other.Referred(), other))
-			return named != "" && !table.SameDrug(named, drug)
+			return named != "" && !g.drugs.SameDrug(named, drug)
 		}))
-		if halt, saw := o.Withheld, line.Saw; halted {
+		if halt, saw := now.Withheld, line.Saw; halted {
 			body["given"], body["reason"] = false, halt.Reason
 			line = g.addCurrent(r, "/halt", record.KindDose, max(halt.At, d.At+1), body)
 			line.Course, line.Saw = g.id.abroad(course), saw
@@ -75,16 +79,11 @@ func (g *gatherer) addDoses(table *drugs.Table) {
 	}
 }
 
-// offers reports whether an order is open, or was until the patient left.
-func (g *gatherer) offers(o drugs.Order) bool {
-	left := g.patient.LastStay.Discharge
-	ended := o.EndsAt != 0 && o.EndsAt <= g.Cover.Made
-	return g.own[o.ID] != nil && !o.OnHold && !ended && (o.Open() || left != nil && o.LapsedAt(left.ID))
-}
-
+// addOrders offers each order that is open, or was until the patient left.
 func (g *gatherer) addOrders() {
-	for _, o := range g.patient.Orders {
-		if !g.offers(o) {
+	for _, o := range g.drugs.Orders() {
+		g.orders[o.ID] = o
+		if g.own[o.ID] == nil || !o.Open() || o.OnHold || g.hasEnded(o.Prescription) {
 			continue
 		}
 		body := fields{
@@ -97,9 +96,38 @@ func (g *gatherer) addOrders() {
 		if o.Withheld != nil {
 			body["reason"] = o.Withheld.Reason
 		}
+		if o.MayHideDoseAt(g.Cover.Made) {
+			body[record.FieldDoubt] = o.UnknownWhy
+			g.lacksIf(o.UnknownWhy != drugs.WhyUnfiled && o.UnknownWhy != drugs.WhyClock && o.UnknownWhy != drugs.WhyReferred, LacksRecords)
+		}
 		line := g.line(g.own[o.ID])
-		line.Body, line.Course = bodyOf(body), g.id.abroad(g.own[o.ID].Course())
-		g.Cover.Orders = append(g.Cover.Orders, line)
+		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), map[string]bool{}
+		for dose, waited := range g.drugs.Delays(o.ID) {
+			line.Delays[g.id.abroad(dose.Identity())] = waited
+		}
+		g.Cover.Orders, g.offered = append(g.Cover.Orders, line), append(g.offered, o)
+	}
+	g.passOnOffers()
+}
+
+func (g *gatherer) hasEnded(p drugs.Prescription) bool {
+	return p.EndsAt != 0 && p.EndsAt <= g.Cover.Made
+}
+
+// passOnOffers offers what came with the patient, if nobody here has decided about it or ordered its drug.
+func (g *gatherer) passOnOffers() {
+	for _, offer := range undecided(g.patient) {
+		offered := drugs.ReadOrder(offer.Order)
+		replaces := func(r *record.Record) bool {
+			o := g.orders[r.ID]
+			return o.Course() == offer.Course || r.Field("continues") == "" && o.Shape == offered.Shape && g.drugs.SameDrug(o.Drug, offered.Drug)
+		}
+		if g.own[offer.Cover.ID] != nil && offer.ending == nil && !g.hasEnded(offered) && !slices.ContainsFunc(g.patient.LastStay.Records.Of(record.KindOrder), replaces) {
+			g.Cover.Orders = append(g.Cover.Orders, Line{
+				Origin: offer.Origin, Kind: record.KindOrder, Course: g.id.abroad(offer.Course), Delays: renamed(offer.Delays, g.id.abroad),
+				Body: withField(offer.Order.Body, record.FieldOriginSite, cmp.Or(offer.Order.Field(record.FieldOriginSite), offer.Cover.Field("from"))),
+			})
+		}
 	}
 }
 

@@ -36,6 +36,14 @@ func (s siteID) abroad(identity string) string {
 
 func (s siteID) atHome(origin string) string { return strings.TrimPrefix(origin, string(s)+":") }
 
+func renamed(byName map[string]bool, rename func(string) string) map[string]bool {
+	all := map[string]bool{}
+	for name, value := range byName {
+		all[rename(name)] = value
+	}
+	return all
+}
+
 // A fact is one thing that a record says. It is the same at every site, in every stay and in every release's files.
 type fact struct {
 	original string

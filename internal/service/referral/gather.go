@@ -39,16 +39,17 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	if len(p.Rivals) > 0 || slices.ContainsFunc(record.History(p.Timeline).Of(record.KindRegister), heldBack) {
 		return Contents{}, phrase.Error("referral.sharedWristband", "wristband", p.Key)
 	}
-	table, err := drugs.ParseTable(site.Drugs, site.DrugClasses)
+	list, err := site.DrugsOnLeaving(p.Key)
 	if err != nil {
 		return Contents{}, err
 	}
+	g.drugs, g.orders = list, map[event.ID]drugs.Order{}
 	g.addLetter()
 	g.addArrival()
 	g.addAllergies(records)
 	g.addTriageAndTasks()
-	g.addDoses(table)
 	g.addOrders()
+	g.addDoses()
 	g.addMeasurements()
 	if err := g.addWithdrawals(); err != nil {
 		return Contents{}, err
@@ -58,6 +59,7 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 			g.History = append(g.History, g.historyLine(r))
 		}
 	}
+	g.addRefusals()
 	slices.Sort(g.Cover.Lacks)
 	g.Cover.Lacks = slices.Compact(g.Cover.Lacks)
 	return g.Contents, nil
@@ -69,6 +71,9 @@ type gatherer struct {
 	id        siteID
 	knowledge record.Knowledge
 	patient   *clinic.Patient
+	drugs     *drugs.List
+	orders    map[event.ID]drugs.Order
+	offered   []drugs.Order
 	own       map[event.ID]*record.Record // the records that may travel
 	doubted   map[event.ID]bool           // those that may be another patient's
 	current   map[event.ID]bool           // those that are in Current, and so not in History
@@ -183,7 +188,7 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 		line.Body = g.withHazards(r)
 	}
 	if order := g.own[r.Ref("stop")]; order != nil && r.Stops() {
-		line.Ends, line.Course = g.id.original(order), g.id.abroad(order.Course())
+		line.Ends, line.Course = g.id.original(order), g.id.abroad(g.orders[order.ID].Course())
 	} else if opener := g.own[r.Ref("done")]; opener != nil && r.Kind == record.KindTask {
 		line.Ends = g.id.original(opener) + "/" + tasks.KindOf(r)
 	}

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/tidwall/gjson"
-
 	"lifeboat/internal/clinic/record"
 )
 
@@ -24,10 +22,5 @@ func (g *gatherer) withHazards(transfusion *record.Record) json.RawMessage {
 	if len(hazards) == 0 {
 		return transfusion.Body
 	}
-	body := fields{}
-	for name, value := range gjson.ParseBytes(transfusion.Body).Map() {
-		body[name] = json.RawMessage(value.Raw)
-	}
-	body[record.FieldHazards] = hazards
-	return bodyOf(body)
+	return withField(transfusion.Body, record.FieldHazards, hazards)
 }

@@ -1,6 +1,7 @@
 package referral
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -51,7 +52,8 @@ type Intake struct {
 	open          []tasks.Task
 	elsewhere     map[string]bool // the originals that staff here have given to another patient
 	endedBySender map[string]bool // what the sender itself withdraws in this file
-	older         bool            // a newer file from its sender is here
+	older         bool            // a newer file is here: its sender's, or that of a site which had this one
+	ahead         int64           // the least by which the sender's clock is plainly ahead, in milliseconds
 	newest        bool            // neither that, nor this file itself
 }
 
@@ -61,6 +63,7 @@ type Receiver struct {
 	Key  trust.Key
 	// Knows reports whether Site would have shown any record of a wristband that it has just read.
 	Knows func(wristband string) bool
+	Now   int64 // the site's time, in Unix milliseconds
 }
 
 // Plan finds the patient's chart at the receiving site, and what it lacks of a referral. It writes nothing.
@@ -81,12 +84,16 @@ func Plan(to Receiver, c Contents) (in Intake, err error) {
 			in.endedBySender[l.Ends] = true
 		}
 	}
-	in.older = slices.ContainsFunc(in.here.records.Of(record.KindReferralReceived), in.precedes)
+	in.older = slices.ContainsFunc(in.here.records.Of(record.KindReferralReceived, record.KindReferred), in.precedes)
 	in.newest = !in.older && !in.here.origins[copyName{c.coverOrigin(), record.KindReferralReceived}]
-	in.Patient, in.Notice = keyOfChart(in.chart), phrase.Join(" ", in.notice, phrase.When(in.older, phrase.Say("referral.older")))
+	if record.InFuture(c.Cover.Made, to.Now) {
+		in.ahead = c.Cover.Made - to.Now
+	}
+	in.Patient, in.Notice = keyOfChart(in.chart), phrase.Join(" ", in.notice, phrase.When(in.older, phrase.Say("referral.older")),
+		phrase.When(!in.newest && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."))
 	if !in.older {
 		for _, order := range c.Cover.Orders {
-			in.Offers = append(in.Offers, order.OrderInWords())
+			in.Offers = append(in.Offers, offerInWords(record.Draft(record.KindOrder, order.Body)))
 		}
 	}
 	// Every write is tried beforehand, so that a file is taken in whole or not at all.
@@ -118,18 +125,22 @@ const (
 	fieldWristbands  = "wristbands"
 )
 
-// precedes reports whether the file is older than the one whose cover is given, and from the same site. The sender's clock
-// may have been put right between the two, so it is believed only if the chart has not grown.
-func (in Intake) precedes(cover *record.Record) bool {
+// precedes reports whether a record is the cover of a newer file from the same site, or this file's own cover as another site
+// has passed it on. The sender's clock may have been put right between two files, so it is believed only if the chart has not grown.
+func (in Intake) precedes(r *record.Record) bool {
+	cover := cmp.Or(r.Referred(), r)
 	c, length := in.contents, int(cover.Get(fieldChartLength).Int())
-	if siteID(record.SiteOf(cover.Origin())) != c.sender() || c.ChartLength > length {
+	if cover.Kind != record.KindReferralReceived || siteID(record.SiteOf(cover.Origin())) != c.sender() || c.ChartLength > length {
 		return false
+	}
+	if cover != r && cover.Origin() == c.coverOrigin() {
+		return true
 	}
 	news := func(l Line) bool {
 		original := record.Original(l.Origin)
 		return !in.here.originals[original] || l.withdraws() && len(in.here.withdrawals[original]) == 0
 	}
-	return c.Cover.Made < cover.Get("made").Int() || c.ChartLength < length && !slices.ContainsFunc(c.lines(), news)
+	return c.Cover.Made < cover.Made() || c.ChartLength < length && !slices.ContainsFunc(c.lines(), news)
 }
 
 // Earlier gives the positions of what referrals had already brought to the chart.

@@ -312,6 +312,7 @@ func TestCopiesOfEarlierReleasesAreTheSameFacts(t *testing.T) {
 func TestAFileFromBeforeACorrectionDoesNotUndoIt(t *testing.T) {
 	r, _ := newRegion(t)
 	slip := r.write(r.a, "P", "allergy", `{"substance":"latex"}`)
+	r.send(r.a, "P", r.c)
 	mailed := r.file(r.a, "P")
 	r.write(r.a, "P", "correction", `{"target":"%s"}`, slip)
 	r.send(r.a, "P", r.b)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -30,30 +31,37 @@ type journey struct {
 	sites  []*hospital
 	keys   map[*hospital]string // the patient's wristband at each
 	mail   []posted
+	known  map[*hospital]map[int]bool // the files that each has taken in, or that the sender of one of those had
+	care   *care                      // nil in a story without orders and vital signs
 	steps  []string
 }
 
 type posted struct {
 	Contents
-	from  *hospital
-	chart *clinic.Patient
-	taken map[*hospital]bool
+	from    *hospital
+	chart   *clinic.Patient
+	knew    map[int]bool        // the files that were known to its sender
+	orders  []drugs.Order       // those that were open there
+	endings map[event.ID]string // the stops and refusals that were known there
 }
 
-func TestDrawnJourneysKeepOneTrueChart(t *testing.T) {
+func TestDrawnJourneysKeepOneTrueChart(t *testing.T) { drawJourneys(t, 40, (*journey).step) }
+
+func drawJourneys(t *testing.T, steps int, step func(*journey)) {
 	for n := range *journeys {
 		seed := *firstJourney + n
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, _ := newRegion(t)
 			j := &journey{region: r, t: t, random: rand.New(rand.NewPCG(seed, 0)), sites: r.all()[:2+seed%2], keys: map[*hospital]string{r.a: "P"}}
+			j.known = map[*hospital]map[int]bool{r.a: {}, r.b: {}, r.c: {}}
 			for _, h := range j.sites[1:] {
 				if j.random.IntN(2) == 0 {
 					r.write(h, "P", "register", `{"name":"Stranger","admit":true}`)
 				}
 			}
-			for len(j.steps) < 40 && !t.Failed() {
-				j.step()
+			for len(j.steps) < steps && !t.Failed() {
+				step(j)
 			}
 			if t.Failed() {
 				t.Log(strings.Join(j.steps, "\n"))
@@ -72,18 +80,10 @@ func (j *journey) step() {
 	}
 	j.wait(drawn(j, 0, time.Minute, 20*time.Minute))
 	p := h.chart(key)
-	write := func(kind, body string, args ...any) {
-		j.steps = append(j.steps, fmt.Sprintf("%s %s %s %s %s", h.server.SiteName, key, kind, fmt.Sprintf(body, args...), j.write(h, key, kind, body, args...)))
-	}
+	write := func(kind, body string, args ...any) { j.record(h, key, kind, body, args...) }
 	switch choice := j.random.IntN(16); {
 	case choice < 5:
-		j.wait(time.Minute)
-		c, err := h.gather(key)
-		if j.steps = append(j.steps, fmt.Sprint(h.server.SiteName, " makes file ", len(j.mail), " ", err)); phrase.IsRefusal(err) {
-			return
-		}
-		j.mail = append(j.mail, posted{must(c, err), h, p, map[*hospital]bool{}})
-		j.deliver(len(j.mail)-1, drawn(j, j.sites...))
+		j.post(posted{from: h, chart: p})
 	case choice < 7 && len(j.mail) > 0:
 		j.deliver(j.random.IntN(len(j.mail)), drawn(j, j.sites...))
 	case p.Discharged != "":
@@ -113,6 +113,25 @@ func (j *journey) step() {
 	}
 }
 
+// record writes a record, as one step.
+func (j *journey) record(h *hospital, keys, kind, body string, args ...any) event.ID {
+	id := j.write(h, keys, kind, body, args...)
+	j.steps = append(j.steps, fmt.Sprintf("%s %s %s %s %s", h.server.SiteName, keys, kind, fmt.Sprintf(body, args...), id))
+	return id
+}
+
+// post makes a file, and delivers it somewhere.
+func (j *journey) post(file posted) {
+	j.wait(time.Minute)
+	c, err := file.from.gather(j.keys[file.from])
+	if j.steps = append(j.steps, fmt.Sprint(file.from.server.SiteName, " makes file ", len(j.mail), " ", err)); phrase.IsRefusal(err) {
+		return
+	}
+	file.Contents, file.knew = must(c, err), maps.Clone(j.known[file.from])
+	j.mail = append(j.mail, file)
+	j.deliver(len(j.mail)-1, drawn(j, j.sites...))
+}
+
 // counting gives the records of a chart's allergies, doses and open tasks, by their texts.
 func counting(p *clinic.Patient) map[string][]event.ID {
 	facts := map[string][]event.ID{}
@@ -120,7 +139,9 @@ func counting(p *clinic.Patient) map[string][]event.ID {
 		facts[a.Substance] = append(facts[a.Substance], a.ID)
 	}
 	for _, d := range p.Doses {
-		facts[d.Dose] = append(facts[d.Dose], d.ID)
+		if d.Drug == "morphine" { // the others are under orders, and judgeCare follows those
+			facts[d.Dose] = append(facts[d.Dose], d.ID)
+		}
 	}
 	for _, task := range p.Open.Recorded {
 		facts[task.Text] = append(facts[task.Text], task.Record)
@@ -148,7 +169,7 @@ func (j *journey) deliver(n int, to *hospital) {
 	}
 	j.wait(time.Minute)
 	knows, records := j.random.IntN(4) > 0, len(to.Entries)
-	in := must(Plan(Receiver{to.site(), to.server.Site, func(string) bool { return knows }}, file.Contents))
+	in := must(Plan(Receiver{to.site(), to.server.Site, func(string) bool { return knows }, to.Now.UnixMilli()}, file.Contents))
 	before := to.chart(in.Patient)
 	to.carryOut(in, event.PhoneID(20+slices.Index(j.sites, to)))
 	j.steps = append(j.steps, fmt.Sprint(to.server.SiteName, " takes in file ", n, " as ", in.Patient))
@@ -165,13 +186,23 @@ func (j *journey) deliver(n int, to *hospital) {
 	if before.BloodGroup != "" && p.BloodGroup != before.BloodGroup && !hasAlert(p, record.AlertGroup) && !hasAlert(p, record.AlertReferral) {
 		j.t.Errorf("%s became %s in silence", before.BloodGroup, p.BloodGroup)
 	}
-	if slices.ContainsFunc(j.mail[n:], func(later posted) bool { return later.from == file.from && later.taken[to] }) {
-		state := func(p *clinic.Patient) []any { return []any{p.BloodGroup, p.Triage, p.Discharged, counting(p)} }
+	stale := false
+	for m := range j.known[to] {
+		stale = stale || m >= n && j.mail[m].from == file.from
+	}
+	if stale {
+		state := func(p *clinic.Patient) []any {
+			return []any{p.BloodGroup, p.Triage, p.Discharged, counting(p), p.Signs, offered(p)}
+		}
 		to.expect(fmt.Sprint("after a stale file wrote ", len(to.Entries)-records), state(p), state(before))
 	} else {
 		j.judge(file.chart, before, p)
 	}
-	file.taken[to] = true
+	if j.care != nil && !stale {
+		j.judgeCare(file, to, before, p)
+	}
+	j.known[to][n] = true
+	maps.Copy(j.known[to], file.knew)
 }
 
 func hasAlert(p *clinic.Patient, kind string) bool {

@@ -26,6 +26,7 @@ type hospital struct {
 	*clinictest.Story
 	t      *testing.T
 	server trust.Server
+	doubt  record.Doubt
 }
 
 func must[T any](value T, err error) T {
@@ -36,11 +37,11 @@ func must[T any](value T, err error) T {
 }
 
 func newHospital(t *testing.T, name string) *hospital {
-	return &hospital{clinictest.New(), t, must(trust.NewServer(must(trust.NewSecret(rand.Reader)), name, 0, rand.Reader))}
+	return &hospital{clinictest.New(), t, must(trust.NewServer(must(trust.NewSecret(rand.Reader)), name, 0, rand.Reader)), record.Doubt{}}
 }
 
 func (h *hospital) site() clinic.Site {
-	return clinic.Site{Read: h.Read, Kin: h.SiteKin(), Author: h.Author}
+	return clinic.Site{Read: h.Read, Kin: h.SiteKin(), Author: h.Author, Doubt: h.doubt}
 }
 
 func (h *hospital) chart(key string) *clinic.Patient { return must(h.site().Patient(key)) }
@@ -69,7 +70,7 @@ func (h *hospital) carryOut(in Intake, phone event.PhoneID) Intake {
 }
 
 func (h *hospital) plan(c Contents) Intake {
-	return must(Plan(Receiver{h.site(), h.server.Site, func(string) bool { return true }}, c))
+	return must(Plan(Receiver{h.site(), h.server.Site, func(string) bool { return true }, h.Now.UnixMilli()}, c))
 }
 
 func (h *hospital) admit(c Contents) Intake { return h.carryOut(h.plan(c), 1) }

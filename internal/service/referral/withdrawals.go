@@ -29,10 +29,10 @@ func (g *gatherer) addWithdrawals() error {
 	takenOff := func(r *record.Record, by event.ID, why string) {
 		f := factsIn(g.id.original(r), r)[0]
 		repeat := r.Origin() != "" && here.stands(f)
-		if last := here.facts[f].Last(); r == last && (r.Kind == record.KindTask || r.Kind == record.KindTriage) {
+		if last := here.facts[f].Last(); r == last && (r.Kind == record.KindTask || r.Kind == record.KindTriage || r.Kind == record.KindVitals) {
 			repeat = false // what stands is an earlier stay's
 		}
-		if !repeat && !isWithdrawal(r) && !record.OfFile(r.Origin()) && (r.Movable() || r.Stops()) {
+		if !repeat && !isWithdrawal(r) && !record.OfFile(r.Origin()) && (r.Movable() || r.Stops() || r.Declines()) {
 			withdraw(g.id.abroad(r.Identity()), by, why)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -20,14 +21,15 @@ import (
 // A writer records the difference between a file and the patient's chart.
 type writer struct {
 	Intake
-	submit    func(event.Write) (event.ID, error)
-	err       error
-	writes    int
-	lines     int               // how many of the file's led to a write
-	used      map[copyName]bool // those on the chart, and those written since
-	withdrawn map[string]bool   // the originals that the file withdraws
-	stay      event.ID
-	newStay   bool
+	submit      func(event.Write) (event.ID, error)
+	err         error
+	writes      int
+	lines       int               // how many of the file's led to a write
+	used        map[copyName]bool // those on the chart, and those written since
+	withdrawn   map[string]bool   // the originals that the file withdraws
+	latestSigns map[fact]bool
+	stay        event.ID
+	newStay     bool
 }
 
 // Write records what is new, in a ward and in a carer's name. If it is cut short, planning again writes the rest.
@@ -54,17 +56,12 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 	for _, l := range c.History {
 		w.count(func() { w.takeHistory(l) })
 	}
-	lastVitals := ""
-	for _, l := range c.Current {
-		if l.Kind == record.KindVitals {
-			lastVitals = l.Origin
-		}
-	}
+	w.latestSigns = c.latestSigns()
 	taken := map[fact]bool{}
 	for _, l := range c.Current {
 		if f := l.fact(); !taken[f] && w.lacks(f) {
 			taken[f] = true
-			w.count(func() { w.takeCurrent(l, l.Origin == lastVitals) })
+			w.count(func() { w.takeCurrent(l) })
 		}
 	}
 	if in.newest {
@@ -72,6 +69,22 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 		w.writeCover(carer)
 	}
 	return w
+}
+
+// latestSigns gives the sets of vital signs that have some sign's last reading. Together they say how the patient is now.
+func (c Contents) latestSigns() map[fact]bool {
+	sets, met := map[fact]bool{}, map[string]bool{}
+	for _, l := range slices.Backward(c.Current) {
+		r := l.draft()
+		for _, measure := range record.Measures {
+			for _, sign := range measure.Fields {
+				if _, read := record.SignOf(sign).In(r); l.Kind == record.KindVitals && !met[sign] && read != record.Absent {
+					met[sign], sets[l.fact()] = read == record.Readable, true
+				}
+			}
+		}
+	}
+	return sets
 }
 
 func (w *writer) count(takeLine func()) {
@@ -159,7 +172,7 @@ func (w *writer) openTasks(task fact) (ids []event.ID) {
 }
 
 // takeCurrent makes a fact count here. Care from before the patient last left is filed in that stay, unless it says how they are now.
-func (w *writer) takeCurrent(l Line, lastVitals bool) {
+func (w *writer) takeCurrent(l Line) {
 	body := w.asOwn(l)
 	body[record.FieldOrigin] = w.unusedOrigin(l)
 	ended := slices.IndexFunc(w.chart.Stays, func(s stays.Summary) bool { return l.At <= s.Left })
@@ -173,10 +186,24 @@ func (w *writer) takeCurrent(l Line, lastVitals bool) {
 				body["at"] = l.At
 			}
 		}
-	case ended >= 0 && l.Kind != record.KindTask && !lastVitals:
+	case w.latestSigns[l.fact()]:
+		body["urgent"] = true // the flag rests on it, so hubs pass it to the whole ward
+	case l.Kind == record.KindTask:
+		if w.ahead != 0 && l.Site == "" { // a fast clock must not put off what is due
+			body["at"] = l.At - w.ahead
+			if due, given := l.draft().Moment("due"); given {
+				body["due"] = due - w.ahead
+			}
+		}
+	case ended >= 0:
 		body["stay"] = w.chart.Stays[ended].ID
 	}
 	w.write(l.Kind, body)
+}
+
+func (w *writer) inPresentStay(r *record.Record) bool {
+	has := func(p *clinic.Patient) bool { return p.Discharged == "" && slices.Contains(p.LastStay.Records, r) }
+	return has(w.chart) || slices.ContainsFunc(w.twins, has)
 }
 
 // triages gives those of the present stay.
@@ -202,6 +229,8 @@ func (w *writer) lacks(f fact) bool {
 		return (w.newest || len(held) == 0) && !slices.ContainsFunc(w.triages(), func(r *record.Record) bool {
 			return slices.Contains(held, r) || r.SawElsewhere(f.original) && inForce(r)
 		})
+	case w.newest && w.latestSigns[f]:
+		return w.newStay || !slices.ContainsFunc(held, w.inPresentStay)
 	}
 	return len(held) == 0
 }
@@ -230,7 +259,8 @@ func (w *writer) undoWithdrawals() {
 // unusedOrigin numbers a fact that is stated again, so that it is not struck as a repeat. Two phones give it the same number.
 func (w *writer) unusedOrigin(l Line) string {
 	name := copyName{l.Origin, l.Kind}
-	for n := 2; w.used[name]; n++ {
+	atHome := l.Kind == record.KindVitals && len(w.here.facts[l.fact()]) > 0 // its original may be here
+	for n := 2; w.used[name] || atHome && name.origin == l.Origin; n++ {
 		name.origin = fmt.Sprintf("%s@%d", l.Origin, n)
 	}
 	w.used[name] = true
@@ -241,16 +271,28 @@ func (w *writer) writeCover(carer string) {
 	cover := w.contents.Cover
 	cover.Orders = slices.Clone(cover.Orders)
 	for i, order := range cover.Orders {
-		cover.Orders[i].Course = w.site.atHome(order.Course)
+		cover.Orders[i].Course, cover.Orders[i].Delays = w.site.atHome(order.Course), renamed(order.Delays, w.site.atHome)
 	}
 	text, err := json.Marshal(cover)
 	w.err = errors.Join(w.err, err)
 	body := fields{record.FieldOrigin: w.contents.coverOrigin(), "by": carer, fieldChartLength: int64(w.contents.ChartLength)}
-	body[fieldWristbands] = w.contents.everWorn()
+	body[fieldWristbands], body[record.FieldSaw] = w.contents.everWorn(), w.seenBySender()
 	for name, value := range gjson.ParseBytes(text).Map() {
 		body[name] = json.RawMessage(value.Raw)
 	}
 	w.write(record.KindReferralReceived, body)
+}
+
+// seenBySender names what bears on the file's offers: the files that its sender had taken in, and the endings of their courses.
+func (w *writer) seenBySender() []string {
+	seen := []string{}
+	for _, l := range w.contents.History {
+		ends := func(order Line) bool { return l.Ends != "" && l.Course == order.Course }
+		if l.Kind == record.KindReferralReceived || slices.ContainsFunc(w.Cover.Orders, ends) {
+			seen = append(seen, w.site.atHome(l.Origin))
+		}
+	}
+	return record.Tail(seen, 4*mostSeen)
 }
 
 // marks gives the fields that say where a record came from.
