@@ -1,6 +1,7 @@
 // Small pieces that several screens share.
 import { h } from "../common/dom.js";
 import { say, t, term } from "../common/messages.js";
+import { mayWrite } from "./role.js";
 import { capital, distinct, dotted, either, nameOf, wardName } from "./words.js";
 /** @import { Child } from "../common/dom.js" */
 /** @import { Summary } from "./types.js" */
@@ -17,6 +18,10 @@ export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(
  * @param {string} [style]
  */
 export const button = (label, onclick, style) => h("button", { type: "button", class: style, onclick }, label);
+
+/** A button that leads to a record. It is hidden on a phone that may not write. @type {typeof button} */
+export const careButton = (label, onclick, style) =>
+  Object.assign(button(label, onclick, style), { hidden: !mayWrite() });
 
 /**
  * Shows a dialog over the screen, and resolves once it has been closed. The lock closes it too.

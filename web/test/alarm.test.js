@@ -55,6 +55,14 @@ test("an always-on device", async (t) => {
     await phone.sees(/^Connected$/);
   });
 
+  await t.test("keeps its PIN pad on the screen under the alarm", async () => {
+    await site.stop();
+    await phone.press("Lock");
+    await alarmSays(/./);
+    const pad = await phone.page.locator(".pad").boundingBox();
+    assert.ok(pad && pad.y + pad.height <= 780, JSON.stringify(pad));
+  });
+
   await t.test("locks although its clock has been set back, or stands still", async () => {
     await phone.page.evaluate("{ const { now } = Date; Date.now = () => now() - 3_600_000 }");
     await phone.enterPin();

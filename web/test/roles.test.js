@@ -172,6 +172,17 @@ test("a restricted note keeps a typed reader, stays off paper, and closes on Bac
   await opened.waitFor({ state: "detached" });
 });
 
+test("a revoked phone is no longer among the ticked ones", async (t) => {
+  const { site, operator } = await ward(t);
+  await press(operator, "Phones");
+  await operator.getByLabel("Tick second").check();
+  site.run("revoke", "phone", "second");
+  await operator.getByLabel("Tick second").waitFor({ state: "detached" });
+  const asked = operator.waitForEvent("dialog").then((dialog) => dialog.dismiss().then(() => dialog.message()));
+  await press(operator, "Shut out the ticked phones");
+  assert.match(await asked, /Tick the phones/);
+});
+
 test("a reader cannot write, a holder is shown nothing even by a hub, and either can become a carer's again", async (t) => {
   const { site, first, second, operator } = await ward(t);
   operator.on("dialog", (dialog) => dialog.accept());
@@ -179,13 +190,16 @@ test("a reader cannot write, a holder is shown nothing even by a hub, and either
   await operator.getByLabel("Role of second").selectOption("reader");
   await eventually(async () => assert.equal((await call(second, "status")).role, "reader"));
   await second.reload();
-  await second.press("Register");
-  await second.sees("cannot record care");
+  await second.sees("P-1");
+  assert.equal(await second.button("Register").count(), 0);
   await assert.rejects(call(second, "write", { type: "patient", key: "P-1", kind: "note", body: {} }), /role/);
 
   site.run("role", "second", "holder");
   await second.sees("keeps encrypted copies");
   await assert.rejects(call(second, "chart", { key: "P-1", lines: 30 }), /only holds/);
+  await second.press("More");
+  await second.sees("This phone");
+  assert.equal(await second.button(/Handover/).count(), 0);
   await first.record("Allergy", { "Allergic to": "cefazolin" });
   await eventually(async () => assert.deepEqual(await first.states(), ["Saved", "Saved"]));
   await site.destroy();

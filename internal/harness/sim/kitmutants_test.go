@@ -20,7 +20,10 @@ var kitMutants = []storyMutant{
 	{"a server finishes a change with no agreement", "kit-change-is-cut-short", "kit is", []edit{{"core/server/kit.go", "case poll.Shortfall() != nil:", "case false:"}}},
 	{"a phone counts phones that it has just heard of", "kit-stolen", stranger, []edit{{"core/phone/kit.go", "return known.Records.Has(m.Record)", "return true"}}},
 	{"a phone's agreement counts twice", "kit-stolen", stranger, []edit{{"format/roster/agreement.go", " || seen[m.Phone] {", " {"}}},
-	{"a revoked phone's agreement counts", "kit-stolen", stranger, []edit{{"format/roster/agreement.go", " || m.Revoked ||", " ||"}}},
+	{"a revoked phone's agreement counts", "kit-stolen", stranger, []edit{
+		{"format/roster/agreement.go", "return !m.Revoked && senior(m)", "return senior(m)"},
+		{"format/roster/agreement.go", "(!m.Revoked ||", "(true ||"},
+	}},
 	{"two agreements are enough", "kit-stolen", stranger, []edit{{"format/roster/agreement.go", "min(event.SafeCopies, ", "min(2, "}}},
 	{"a server counts phones that have just joined", "kit-stolen", "kit is", []edit{{"format/roster/agreement.go", "return amongFirst ||", "return true || amongFirst ||"}}},
 	{"the old kit can still revoke a server", "kit-stolen", "held_acts is", []edit{{"format/roster/revocations.go", "r.allowedToKit(n).Roster.Has(at)", "true"}}},

@@ -1,8 +1,10 @@
 package app
 
 import (
+	"cmp"
 	"context"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"lifeboat/internal/model/phrase"
@@ -13,6 +15,9 @@ import (
 func (a *App) lookAt(address string) (any, error) {
 	u, err := url.Parse("https://" + strings.TrimPrefix(strings.ToLower(strings.TrimSpace(address)), "https://"))
 	if err != nil || u.Hostname() == "" || strings.HasSuffix(u.Host, ":") {
+		return nil, phrase.Error("refusal.address")
+	}
+	if port, err := strconv.ParseUint(cmp.Or(u.Port(), "443"), 10, 16); err != nil || port == 0 {
 		return nil, phrase.Error("refusal.address")
 	}
 	a.typed = []string{"https://" + u.Host}

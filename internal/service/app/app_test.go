@@ -193,6 +193,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 	}{
 		{joined, "write", `{"type":"patient","key":"","kind":"note","body":{}}`, `"key" is missing`},
 		{joined, "chart", `[]`, "cannot unmarshal"},
+		{joined, "lookAt", `"127.0.0.1:99999"`, "an address looks like"},
 		{joined, "lookAt", `"http://10.0.0.1:7443"`, "an address looks like"},
 		{blank, "scan", `{"width":9,"pixels":"AAAA"}`, "picture is empty"},
 		{joined, "other", `null`, "no call named"},

@@ -6,7 +6,7 @@ import { discardForm, handoverForm, receiveForm, returnForm } from "../forms/blo
 import { required, text } from "../forms/fields.js";
 import { listStanding } from "../lacks.js";
 import { open } from "../navigation.js";
-import { button, empty, section } from "../parts.js";
+import { button, careButton, empty, section } from "../parts.js";
 import { reading } from "../reading.js";
 import { siteNow } from "../time.js";
 import { capital, dotted, reason, when } from "../words.js";
@@ -106,7 +106,7 @@ export function bloodScreen() {
       h(
         "div",
         { class: "grid" },
-        button(t("blood.receive"), () => open(receiveForm()), "primary"),
+        careButton(t("blood.receive"), () => open(receiveForm()), "primary"),
         button(t("blood.find"), () => open(lookUpScreen())),
       ),
       h("h2", {}, t("blood.units", { n: units.length })),
@@ -134,9 +134,9 @@ export function unitScreen(key) {
       h(
         "div",
         { class: "grid three" },
-        button(t("blood.hand_over"), () => open(handoverForm(unit))),
-        button(t("blood.return"), () => open(returnForm(unit))),
-        button(t("blood.discard"), () => open(discardForm(unit))),
+        careButton(t("blood.hand_over"), () => open(handoverForm(unit))),
+        careButton(t("blood.return"), () => open(returnForm(unit))),
+        careButton(t("blood.discard"), () => open(discardForm(unit))),
       ),
       section(
         t("blood.recipients"),

@@ -6,7 +6,7 @@ import { registerForm, registerUnknown } from "../forms/identity.js";
 import { growingList } from "../growing.js";
 import { listStanding } from "../lacks.js";
 import { open } from "../navigation.js";
-import { bedOf, button, empty, section, substances, triageTag } from "../parts.js";
+import { bedOf, button, careButton, empty, section, substances, triageTag } from "../parts.js";
 import { dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { dosesToSort, dueLines } from "./drugs.js";
@@ -65,9 +65,9 @@ export function boardScreen(ward) {
       h(
         "div",
         { class: "grid" },
-        button(t("register.title"), () => open(registerForm(ward)), "primary"),
+        careButton(t("register.title"), () => open(registerForm(ward)), "primary"),
         button(t("register.unknown"), () => registerUnknown(ward)),
-        button(t("surge.intake"), () => open(intakeScreen()), "quiet"),
+        careButton(t("surge.intake"), () => open(intakeScreen()), "quiet"),
         button(t("surge.overview"), () => open(overviewScreen()), "quiet"),
       ),
       section(t("board.to_sort"), toSort.slice(0, sortedAtATime)),

@@ -4,7 +4,7 @@ import { say, t } from "../../common/messages.js";
 import { orderCautions, orderTimes } from "../drug-words.js";
 import { doseForm, stopForm } from "../forms/drugs.js";
 import { open, refresh } from "../navigation.js";
-import { button, section } from "../parts.js";
+import { careButton, section } from "../parts.js";
 import { record } from "../record.js";
 import { siteNow, when } from "../time.js";
 /** @import { Chart, Due, Order, Summary } from "../types.js" */
@@ -46,8 +46,8 @@ export function drugSection(chart) {
       "div",
       { class: "card order" },
       h("div", {}, orderLines(order)),
-      button(t("drugs.stop"), () => open(stopForm(chart, order)), "quiet"),
-      button(doseLabel(order), () => open(doseForm(chart, order)), plainlyDue ? "primary" : ""),
+      careButton(t("drugs.stop"), () => open(stopForm(chart, order)), "quiet"),
+      careButton(doseLabel(order), () => open(doseForm(chart, order)), plainlyDue ? "primary" : ""),
     );
   };
   return section(t("drugs.title"), [
@@ -90,8 +90,8 @@ export const dosesToSort = ({ key, merged_into, unfiled_doses = [] }, who) =>
       who && h("strong", {}, who),
       h("p", {}, dose.text),
       h("small", { class: "caution" }, t("drugs.which_order")),
-      dose.orders.map((order) => button(order.text, file(order.id), "wide")),
-      button(t("drugs.no_order"), file("none"), "wide"),
+      dose.orders.map((order) => careButton(order.text, file(order.id), "wide")),
+      careButton(t("drugs.no_order"), file("none"), "wide"),
     );
   });
 

@@ -5,7 +5,7 @@ import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { onePersonForm, rivalText, sortForm, splitForm } from "../forms/split.js";
 import { leave, open } from "../navigation.js";
-import { button, section } from "../parts.js";
+import { button, careButton, section } from "../parts.js";
 import { matchRow } from "./find.js";
 /** @import { Chart, Rival, Unsorted } from "../types.js" */
 
@@ -26,8 +26,8 @@ const rivalsCard = (chart, rivals) =>
     h(
       "div",
       { class: "grid" },
-      button(t("split.open"), async () => open(await splitForm(chart)), "primary"),
-      button(t("split.one_person"), () => open(onePersonForm(chart, rivals))),
+      careButton(t("split.open"), async () => open(await splitForm(chart)), "primary"),
+      careButton(t("split.one_person"), () => open(onePersonForm(chart, rivals))),
     ),
   );
 
@@ -36,7 +36,7 @@ const rivalsCard = (chart, rivals) =>
  * @param {Unsorted} unsorted
  */
 const sortButton = (chart, unsorted) =>
-  button(
+  careButton(
     t("split.sort", { n: unsorted.records.length }),
     async () => open(await sortForm(chart, unsorted)),
     "primary wide",
@@ -65,7 +65,7 @@ export async function unknownWristband({ key }, openAnyway) {
     h("p", { class: "problem" }, t("find.no_patient", { wristband: key })),
     !online && h("p", { class: "lacks caution" }, t("find.elsewhere")),
     section(t("find.did_you_mean"), matches.slice(0, 5).map(matchRow)),
-    button(t("find.register_this", { wristband: key }), () => leave(registerForm(ward, key)), "primary wide"),
+    careButton(t("find.register_this", { wristband: key }), () => leave(registerForm(ward, key)), "primary wide"),
     button(t("find.record_anyway"), openAnyway, "wide"),
   ];
 }

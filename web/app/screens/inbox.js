@@ -5,7 +5,7 @@ import { call } from "../engine.js";
 import { decideButton } from "../forms/decision.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { button, empty } from "../parts.js";
+import { button, careButton, empty } from "../parts.js";
 import { record } from "../record.js";
 import { steady } from "../steady.js";
 import { alertText, isToSort, reason, when } from "../words.js";
@@ -48,7 +48,7 @@ function card(notice) {
         ? decideButton(alert)
         : !notice.held &&
             !(alert && isToSort(alert)) &&
-            button(t("inbox.acknowledge"), () => acknowledge(notice, form)),
+            (alert ? careButton : button)(t("inbox.acknowledge"), () => acknowledge(notice, form)),
     ),
   );
 }

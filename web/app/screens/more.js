@@ -13,7 +13,7 @@ import { saveFile } from "../shell.js";
 import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
 import { reason, wardName } from "../words.js";
-import { mayWrite } from "../role.js";
+import { mayRead, mayWrite } from "../role.js";
 import { admitScreen } from "./admit.js";
 import { handoverScreen } from "./handover.js";
 import { kitScreen } from "./kit.js";
@@ -165,7 +165,7 @@ export function moreScreen(status, redraw) {
   const draw = async () => [
     updateReady() && button(t("more.update"), () => location.reload(), "primary wide"),
     !status().online && button(t("more.new_address"), () => open(addressScreen()), "wide"),
-    button(t("more.handover"), () => open(handoverScreen(status())), "wide"),
+    mayRead() && button(t("more.handover"), () => open(handoverScreen(status())), "wide"),
     mayWrite() && button(t("referral.admit"), () => open(admitScreen()), "wide"),
     h("div", { class: "grid" }, button(t("more.lock"), lock), button(t("more.change_pin"), changePin)),
     languagePicker(redraw),

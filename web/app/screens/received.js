@@ -3,7 +3,7 @@ import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { continueForm, declineForm } from "../forms/referral.js";
 import { open } from "../navigation.js";
-import { button, section } from "../parts.js";
+import { careButton, section } from "../parts.js";
 /** @import { Chart, Offer } from "../types.js" */
 
 /** @param {Chart} chart */
@@ -19,8 +19,8 @@ export function receivedSection(chart) {
       h(
         "div",
         { class: "grid" },
-        button(t("referral.decline"), () => open(declineForm(chart, offer)), "quiet"),
-        button(t("referral.continue"), () => open(continueForm(chart, offer))),
+        careButton(t("referral.decline"), () => open(declineForm(chart, offer)), "quiet"),
+        careButton(t("referral.continue"), () => open(continueForm(chart, offer))),
       ),
     );
   return [

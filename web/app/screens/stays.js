@@ -3,7 +3,7 @@
 import { h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
 import { open, refresh } from "../navigation.js";
-import { button, triageTag } from "../parts.js";
+import { button, careButton, triageTag } from "../parts.js";
 import { record } from "../record.js";
 import { dotted, nameOf, reason, when } from "../words.js";
 import { chartScreen } from "./chart.js";
@@ -29,8 +29,8 @@ function question(patient, { records, text, earlier, later }) {
     h(
       "div",
       { class: "grid" },
-      button(back ? t("stays.new") : t("stays.this"), () => file(later)),
-      button(t("stays.paperwork"), () => file(earlier)),
+      careButton(back ? t("stays.new") : t("stays.this"), () => file(later)),
+      careButton(t("stays.paperwork"), () => file(earlier)),
     ),
   ];
 }

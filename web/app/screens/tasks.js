@@ -3,7 +3,7 @@ import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { doneForm } from "../forms/task.js";
 import { open } from "../navigation.js";
-import { button, section } from "../parts.js";
+import { careButton, section } from "../parts.js";
 import { siteNow, span, when } from "../time.js";
 import { dotted } from "../words.js";
 /** @import { Chart, Task } from "../types.js" */
@@ -45,7 +45,7 @@ export function taskSection(chart) {
       "div",
       { class: "card task" },
       h("div", {}, taskLines(task)),
-      task.record && button(t("task.done"), () => open(doneForm(chart, task, titleOf(task)))),
+      task.record && careButton(t("task.done"), () => open(doneForm(chart, task, titleOf(task)))),
     );
   const shown = chart.tasks.filter(({ kind, record, due }) => record || (kind === "observations" && due <= siteNow()));
   return section(t("task.heading"), shown.map(card));

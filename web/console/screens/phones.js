@@ -80,7 +80,10 @@ const ticked = new Set();
 
 /** @param {Phone} phone */
 function nameWithTick({ name, revoked }) {
-  if (revoked) return name;
+  if (revoked) {
+    ticked.delete(name);
+    return name;
+  }
   const onchange = () => (box.checked ? ticked.add(name) : ticked.delete(name));
   // The label ties the box to its row, as a title does a button.
   const box = h("input", { type: "checkbox", "aria-label": `Tick ${name}`, onchange });
