@@ -94,3 +94,17 @@ func TestAFileThatAdmitsNobodySaysSo(t *testing.T) {
 	r.write(r.b, "P", "discharge", `{"outcome":"left"}`)
 	r.b.expect("a notice once he has left", r.b.plan(file).Notice != "", true)
 }
+
+func TestWhatStaffStruckInALaterStayIsNotBroughtBack(t *testing.T) {
+	for kind, body := range map[string]string{"task": `{"text":"remove the drain"}`, "vitals": failing} {
+		r, _ := newRegion(t)
+		r.write(r.a, "P", kind, "%s", body)
+		r.write(r.a, "P", "discharge", transferred)
+		r.send(r.b, r.send(r.a, "P", r.b), r.a)
+		r.write(r.a, "P", "correction", `{"target":"%s"}`, r.a.chart("P").LastStay.Records.Of(kind)[0].ID)
+		r.send(r.b, "P", r.a)
+		r.a.expect(kind, len(r.a.chart("P").LastStay.Records.Of(kind)), 0)
+		r.send(r.a, "P", r.b)
+		r.b.expect("alerts at the other site", r.b.alerts("P"), "[referral]")
+	}
+}

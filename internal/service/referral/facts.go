@@ -131,3 +131,9 @@ func newIndex(site siteID, records record.History) index {
 }
 
 func (x index) stands(f fact) bool { return slices.ContainsFunc(x.facts[f], (*record.Record).Stands) }
+
+// struck reports whether staff have struck a fact as it was last stated. An earlier stay's record of it may still stand.
+func (x index) struck(f fact) bool {
+	last := x.facts[f].Last()
+	return last != nil && !slices.ContainsFunc(x.facts[f], func(r *record.Record) bool { return r.Stands() && r.Origin() == last.Origin() })
+}

@@ -45,7 +45,13 @@ type posted struct {
 	endings map[event.ID]string // the stops and refusals that were known there
 }
 
-func TestDrawnJourneysKeepOneTrueChart(t *testing.T) { drawJourneys(t, 40, (*journey).step) }
+func TestDrawnJourneysKeepOneTrueChart(t *testing.T) {
+	drawJourneys(t, 40, func(j *journey) { j.step("tourniquet") })
+}
+
+func TestDrawnJourneysWithTasksThatEndWithTheirStay(t *testing.T) {
+	drawJourneys(t, 40, func(j *journey) { j.step("other") })
+}
 
 func drawJourneys(t *testing.T, steps int, step func(*journey)) {
 	for n := range *journeys {
@@ -72,7 +78,7 @@ func drawJourneys(t *testing.T, steps int, step func(*journey)) {
 
 func drawn[T any](j *journey, of ...T) T { return of[j.random.IntN(len(of))] }
 
-func (j *journey) step() {
+func (j *journey) step(taskKind string) {
 	h := drawn(j, j.sites...)
 	key, n := j.keys[h], len(j.steps)
 	if key == "" {
@@ -95,10 +101,10 @@ func (j *journey) step() {
 	case choice == 9:
 		write("drug_dose", `{"drug":"morphine","dose":"%d mg"}`, n+1)
 	case choice == 10:
-		write("task", `{"task":"tourniquet","text":"limb %d"}`, n)
+		write("task", `{"task":%q,"text":"limb %d"}`, taskKind, n)
 	case choice == 11 && len(p.Open.Recorded) > 0:
 		task := drawn(j, p.Open.Recorded...)
-		write("task", `{"task":"tourniquet","done":"%s","text":%q}`, task.Record, task.Text)
+		write("task", `{"task":%q,"done":"%s","text":%q}`, taskKind, task.Record, task.Text)
 	case choice == 12 && len(counting(p)) > 0:
 		facts := counting(p)
 		write("correction", `{"target":"%s"}`, facts[drawn(j, slices.Sorted(maps.Keys(facts))...)][0])

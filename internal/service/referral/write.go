@@ -221,7 +221,7 @@ func (w *writer) lacks(f fact) bool {
 	switch {
 	case w.elsewhere[f.original], w.older && w.here.originals[f.original]:
 		return false
-	case len(held) > 0 && !w.here.stands(f): // staff here struck it, perhaps only because the sender had
+	case len(held) > 0 && !w.here.stands(f), (f.kind == record.KindTask || f.kind == record.KindVitals) && w.here.struck(f): // staff here struck it, perhaps only because the sender had
 		return len(w.undone(f.original)) > 0
 	case f.kind == record.KindTask:
 		return (w.newest || len(held) == 0) && (w.newStay || len(w.openTasks(f)) == 0) && !slices.ContainsFunc(w.here.closings[f], inForce)
