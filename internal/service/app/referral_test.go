@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/referral"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -48,6 +51,29 @@ func TestTakingInAFileIsNotDecidingItsTriage(t *testing.T) {
 		w.work(10 * time.Second)
 		if got := w.bea.chartOf("P-7").Triage; got.Category != "red" || !got.Disputed {
 			t.Errorf("the triage is %+v", got)
+		}
+	})
+}
+
+func TestAPhonesReferralsAllowForRecordsUnderReview(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		radio, other := w.fitRadio(&w.amal), newOffline(t)
+		radio.setReach(false)
+		w.amal.write("P-1", "drug_dose", `"body":{"drug":"morphine"}`)
+		w.amal.write("P-7", "register", `"body":{"name":"Sara"}`)
+		w.do(func(srv *server.Server) { must(0, srv.ChangeRole("amal", roster.RoleReader)) })
+		radio.setReach(true)
+		w.work(30 * time.Second)
+
+		received := other.chartOf(other.takesIn(w.bea, "P-1"))
+		offer := received.Received.Offers[0]
+		other.write(received.Key, "drug_order", `"body":{"continues":"`+offer.Origin+`",`+string(offer.Body[1:]))
+		if why := other.chartOf(received.Key).Orders[0].UnknownWhy; why != drugs.WhyReferred || received.Received.Complete {
+			t.Errorf("the order's doubt is %q, and the file is complete: %t", why, received.Received.Complete)
+		}
+		other.write("P-7", "register", `"body":{"name":"Kofi"}`)
+		if key := w.bea.takesIn(other, "P-7"); key == "P-7" {
+			t.Error("he has the wristband of a registration that awaits review")
 		}
 	})
 }

@@ -10,7 +10,8 @@
 //  5. A file never opens an order, and none of its records goes on another chart that has the same wristband number.
 //     If that chart is in care, it gets one task, which names the referred patient's chart. A wristband is unused only if
 //     the receiver knows that.
-//  6. A file is the sender's state. Only its newest admits the patient, changes details or offers orders.
+//  6. A file is the sender's state. Only its newest admits the patient, changes details or offers orders, and not once
+//     a site that had taken it in has sent its own.
 //  7. What a file brings replaces only what its author had seen.
 //
 // gather.go makes a file. wristbands.go finds the patient's chart, facts.go says what that has, and write.go records the difference.
