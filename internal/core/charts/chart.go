@@ -85,10 +85,10 @@ func (s Source) judged(entity event.Entity, read func() (ledger.Chart, error)) f
 	}
 }
 
-// TagOf is what the directory lists an entity under. Without care there is no directory, and the tag is zero.
+// TagOf is what the directory lists an entity under. Without care, a key has no other spelling.
 func TagOf(care census.Care, entity event.Entity) directory.Tag {
 	if care == nil {
-		return 0
+		return directory.TagOf(entity)
 	}
 	return directory.TagOf(care.Kinship(entity))
 }

@@ -41,6 +41,7 @@ type chart struct {
 	undecoded bool // it may have been read without old bodies that the server has
 	awaited   bool // an earlier try found it in use, and could not give it yet
 	complete  bool // the reader will not take it early
+	inFull    bool // this fold waits for old bodies all the same
 	timeline  []*record.Record
 	stream    *clinic.Lines // set if the timeline has only what the state rests on
 	// again shows a thinner one of the chains that were abridged, just as it was then.
@@ -113,8 +114,8 @@ func (a *api) foldSoonest(ctx context.Context, c *chart) error {
 	if c.inUse() && c.names.Standing().Missing > 0 {
 		return nil // it probably waits for a page that is on its way, and the next try will be early
 	}
-	c.complete = true
-	defer func() { c.complete = false }()
+	c.inFull = true
+	defer func() { c.inFull = false }()
 	return a.foldChart(ctx, c)
 }
 
@@ -303,7 +304,7 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 		if record.TypeOf(e) == record.TypeOf(c.Entity) {
 			c.judgedBy = s.Snapshot()
 		}
-		if record.Folded(c.Entity) && !c.complete {
+		if record.Folded(c.Entity) && !c.complete && !c.inFull {
 			load = s.EarlyChart(e, through)
 			c.undecoded = c.undecoded || s.Deferring()
 		} else {

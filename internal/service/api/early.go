@@ -78,7 +78,7 @@ func (a *api) unlessLacking(
 		entries, err := readChain(e)
 		own := read[e]
 		lacking := e == c.Entity && own.Standing.State == server.Rebuilding && own.Early == nil
-		fullerReadMayDo := c.undecoded && !c.complete || allowance.Omitted(record.TypeOf(e)) > 0
+		fullerReadMayDo := c.undecoded && !c.complete && !c.inFull || allowance.Omitted(record.TypeOf(e)) > 0
 		if err != nil || !lacking || fullerReadMayDo {
 			return entries, err
 		}

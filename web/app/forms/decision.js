@@ -2,7 +2,7 @@
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { open } from "../navigation.js";
-import { button } from "../parts.js";
+import { careButton } from "../parts.js";
 import { required, text } from "./fields.js";
 import { formScreen } from "./form.js";
 /** @import { Alert } from "../types.js" */
@@ -22,4 +22,4 @@ function decisionForm(hazard) {
 }
 
 /** @param {Alert} hazard */
-export const decideButton = (hazard) => button(t("inbox.decide"), () => open(decisionForm(hazard)));
+export const decideButton = (hazard) => careButton(t("inbox.decide"), () => open(decisionForm(hazard)));

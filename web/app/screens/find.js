@@ -4,7 +4,7 @@ import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
-import { button, empty } from "../parts.js";
+import { button, careButton, empty } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { dotted, wardName } from "../words.js";
 import { unitRow } from "./blood.js";
@@ -46,7 +46,7 @@ function listed({ lacks, matches, more, exact, units }, text, ward) {
       units.length === 0 &&
       (nothing || wristband !== undefined) && [
         button(t("find.open", { wristband: text }), () => open(chartScreen(text)), "wide"),
-        button(t("find.register"), () => open(registerForm(ward, wristband)), "wide"),
+        careButton(t("find.register"), () => open(registerForm(ward, wristband)), "wide"),
       ],
   ];
 }

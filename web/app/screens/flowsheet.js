@@ -5,7 +5,7 @@ import { call } from "../engine.js";
 import { vitalsForm } from "../forms/care.js";
 import { fluidsForm, labsForm } from "../forms/measurements.js";
 import { open, refresh } from "../navigation.js";
-import { button, patientHeading } from "../parts.js";
+import { button, careButton, patientHeading } from "../parts.js";
 import { capital, when } from "../words.js";
 import { flagCard } from "./flag.js";
 import { vitalsPlots } from "./plot.js";
@@ -100,9 +100,9 @@ export function flowsheetScreen(key) {
       h(
         "div",
         { class: "grid three" },
-        button(t("chart.vitals"), () => open(vitalsForm(chart))),
-        button(t("flowsheet.fluids"), () => open(fluidsForm(chart))),
-        button(t("flowsheet.labs"), () => open(labsForm(chart))),
+        careButton(t("chart.vitals"), () => open(vitalsForm(chart))),
+        careButton(t("flowsheet.fluids"), () => open(fluidsForm(chart))),
+        careButton(t("flowsheet.labs"), () => open(labsForm(chart))),
       ),
       h("h2", {}, t("flowsheet.vitals_heading")),
       vitalsGrid(vitals),
