@@ -59,14 +59,24 @@ func printAccesses(cmd *cobra.Command, answer audit.Answer) error {
 		if !e.Verified {
 			who += " (no PIN)"
 		}
-		t.row("%s\t%s\t%s\t%s\t%s\t%s", e.Time.Format(time.RFC3339), escaped(who), e.Phone, escaped(string(e.Action)), escaped(e.Chart.Key), escaped(e.Detail))
+		layout := time.RFC3339
+		if e.ToTheMinute {
+			layout = "2006-01-02T15:04Z07:00"
+		}
+		t.row("%s\t%s\t%s\t%s\t%s\t%s", e.Time.Format(layout), escaped(who), e.Phone, escaped(string(e.Action)), escaped(e.Chart.Key), escaped(e.Detail))
 	}
 	err := t.Flush()
 	if answer.More {
 		tell(cmd, "There are older entries too; raise --limit, or give --until.")
 	}
 	if answer.Missing > 0 {
-		tell(cmd, "%d entries of the log have not come back from the phones.", answer.Missing)
+		tell(cmd, "Entries of the log that have not come back from the phones: at least %d.", answer.Missing)
+	}
+	for _, cut := range answer.Cuts {
+		tell(cmd, "An earlier server's last entries may be lacking, between %s and %s.", cut.From.Format(time.RFC3339), cut.Until.Format(time.RFC3339))
+	}
+	if answer.Earlier > 0 {
+		tell(cmd, "Readings in the 12 hours before --since, which may have been made again with no new entry: %d.", answer.Earlier)
 	}
 	if len(answer.Away) > 0 {
 		tell(cmd, "Phones that are not connected, and may have more: %d.", len(answer.Away))

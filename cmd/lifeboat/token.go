@@ -93,13 +93,15 @@ func revokeTokens(cmd *cobra.Command, dir, name string) error {
 // storeRevocations leaves in the folder the revocation of every token of a name.
 func storeRevocations(files token.Store, known control.Tokens, name string) error {
 	named := slices.DeleteFunc(known.Live, func(t roster.Token) bool { return t.Name != name })
-	for _, t := range named {
-		if err := files.Put(token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: true}); err != nil {
+	// Other servers have sign-ins of their own, and may have tokens that wait to be recorded.
+	wholeName := name == token.KitSession || known.Servers > 1 || known.Role.Locked
+	for i, t := range named {
+		revocation := token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: true, WithOthers: wholeName || i > 0}
+		if err := files.Put(revocation); err != nil {
 			return err
 		}
 	}
-	// Other servers have sign-ins of their own, and may have tokens that wait to be recorded.
-	if name == token.KitSession || known.Servers > 1 || known.Role.Locked {
+	if wholeName {
 		if err := files.SignOutAll(name); err != nil {
 			return err
 		}

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store/memstore"
@@ -23,7 +25,7 @@ func longLog() *Log {
 		h := table.Phone(roster.Member{Line: i + 1, Phone: i + 1})
 		h.Counted, h.Ready, h.Session = true, true, &clients.Session{Client: h, Fenced: true}
 	}
-	log := New(disk, table, []trust.SharedKey{{1}})
+	log := New(disk, table, sitetime.NewClock(clock.Now{}, 0), []trust.SharedKey{{1}})
 	for i := range uint32(450 * 4) {
 		span := event.Span{Term: event.NewTerm(1+i/4, 1), From: 1 + i%4*blockEntries, To: (1 + i%4) * blockEntries}
 		log.shelf().Add(access.Segment{Label: access.Label{Span: span, Block: span.From}}, math.MaxInt64)
@@ -42,7 +44,7 @@ func BenchmarkTend(b *testing.B) {
 			log, now := longLog(), time.Duration(0)
 			for b.Loop() {
 				now += apart
-				log.Add(access.Entry{Action: access.OpenedChart})
+				log.Note(access.Entry{Action: access.OpenedChart})
 				log.Tend(now, event.NewTerm(500, 1), func() bool { return false }, func(*clients.Session, wire.Message) {})
 			}
 		})

@@ -63,11 +63,14 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 	case *wire.LogSegments:
 		l.takeSegments(p, k, m)
 	case *wire.Accesses:
-		if !k.maySend || len(m.Entries) > wire.MaxAccesses || term == 0 {
+		if !k.maySend || len(m.Entries) > wire.MaxAccesses || len(m.Numbers) != len(m.Entries) || term == 0 {
 			return errUnasked // the phone sends them again on its next connection
 		}
 		before := l.Store(term)
-		for _, e := range m.Entries {
+		for i, e := range m.Entries {
+			if !e.Action.Routine() {
+				e.Serial = m.Numbers[i]
+			}
 			e.Actor.Phone = c.Client.Member.Phone
 			l.Add(e)
 		}
@@ -121,7 +124,7 @@ type Sender func(*clients.Session, wire.Message)
 
 // Tend does what is due in an open term. It sends nothing while busy reports true.
 func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Sender) {
-	if len(l.unnumbered) > 0 && now >= l.storeAt {
+	if len(l.own) > 0 && now >= l.storeAt {
 		l.storeAt = now + storeEvery
 		l.Store(term)
 	}

@@ -1,6 +1,6 @@
 // Package auditing keeps a server's access log, and makes it outlive the server.
 //
-// Entries come from the server's own host, and from phones, which keep theirs through any outage. The server numbers them
+// Entries come from the server's own host (own.go), and from phones, which keep theirs through any outage. The server numbers them
 // and packs them into segments (this file). It copies each block of segments to a few phones (placement.go) and to every mirror, and
 // fetches back whatever they have and it lacks (copies.go). reading.go gives the log to a reader.
 //
@@ -11,6 +11,7 @@
 //  3. No message deletes anything. Every segment stays on its phones for as long as they are enrolled, and a retiring phone
 //     waits until others have its segments.
 //  4. An entry from a phone bears that phone's number, whatever the phone says.
+//  5. A term's log counts as cut short, unless its own server has said where it ended (extent.go).
 package auditing
 
 import (
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -30,18 +32,20 @@ const (
 	// A block ends at either of these sizes, and is then packed as one segment.
 	blockEntries = 16384
 	blockBytes   = 900 << 10 // so that it fits in a message, even if nothing in it compresses
-	// mostUnnumbered bounds the entries that wait in memory for a term.
-	mostUnnumbered = 1 << 16
 )
 
 // A Log is one server's access log.
 type Log struct {
 	store   store.Store
 	clients *clients.Table
+	clock   *sitetime.Clock
 	keys    []trust.SharedKey // the first encrypts; with none, nothing is logged
 	opened  *access.Shelf     // see shelf
 
 	repeats    access.Repeats
+	own        []ownEntry
+	lastOwn    uint64
+	announced  event.Position // the first entry of the last block that the roster was told of
 	unnumbered []access.Entry
 	block      block
 
@@ -64,9 +68,11 @@ type block struct {
 	starts  []int // the index at which each of those segments begins
 }
 
-// New makes a log that has not yet read its store.
-func New(st store.Store, table *clients.Table, keys []trust.SharedKey) *Log {
-	return &Log{store: st, clients: table, keys: keys}
+// New makes a log that has not yet read its segments.
+func New(st store.Store, table *clients.Table, clock *sitetime.Clock, keys []trust.SharedKey) *Log {
+	l := &Log{store: st, clients: table, clock: clock, keys: keys}
+	l.loadOwn()
+	return l
 }
 
 func (l *Log) shelf() *access.Shelf {
@@ -76,17 +82,10 @@ func (l *Log) shelf() *access.Shelf {
 	return l.opened
 }
 
-// Add logs an access. It reaches the store at the next Store.
+// Add takes an entry that is kept elsewhere until the next Store.
 func (l *Log) Add(e access.Entry) {
-	if len(l.keys) > 0 && len(l.unnumbered) < mostUnnumbered {
+	if len(l.keys) > 0 {
 		l.unnumbered = append(l.unnumbered, e.Bounded())
-	}
-}
-
-// AddUnlessRepeat is Add for a reading that may be made over and over.
-func (l *Log) AddUnlessRepeat(e access.Entry) {
-	if !l.repeats.IsRepeat(e.Bounded()) {
-		l.Add(e.ToTheMinute())
 	}
 }
 
@@ -97,6 +96,9 @@ func (l *Log) Store(term event.Term) event.Span {
 	if b.first.Term != term {
 		*b = block{first: event.Position{Term: term, Seq: 1}}
 	}
+	for _, e := range l.ownEntries() {
+		l.Add(e)
+	}
 	for _, e := range l.unnumbered {
 		b.entries = append(b.entries, e)
 		b.bytes += e.Size()
@@ -105,10 +107,15 @@ func (l *Log) Store(term event.Term) event.Span {
 			*b = block{first: event.Position{Term: term, Seq: b.last() + 1}}
 		}
 	}
-	l.unnumbered = nil
 	if b.stored < len(b.entries) {
 		l.packFrom(b.nextSegment())
 	}
+	if len(l.unnumbered) > 0 {
+		l.noteEnd(term, b.last())
+		l.tendAt = l.restUntil
+	}
+	l.unnumbered = nil
+	l.dropOwn()
 	return event.Span{Term: term, From: 1, To: b.last()}
 }
 

@@ -1,10 +1,12 @@
 package auditing
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"lifeboat/internal/format/access"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -16,14 +18,22 @@ type Reading struct {
 	// Unsafe counts those that it has, and that fewer than three phones do.
 	Unsafe int
 
-	shelf  *access.Shelf
-	keys   []trust.SharedKey
-	items  []access.Item
-	newest []access.Entry // those whose segments may yet be replaced, or that are in none
+	shelf    *access.Shelf
+	keys     []trust.SharedKey
+	items    []access.Item
+	newest   []access.Entry       // those whose segments may yet be replaced, or that are in none
+	unended  map[event.Term]int64 // when each term was opened whose log may have had more
+	openings []int64              // when every term was
+}
+
+// A Cut is a time in which a server was lost, and may have taken entries with it. It is in Unix seconds.
+type Cut struct {
+	From  int64 // the last that is known of that server
+	Until int64 // when another had taken over, or math.MaxInt64
 }
 
 // Read takes no time, as it reads no segment.
-func (l *Log) Read() *Reading {
+func (l *Log) Read(members *roster.Roster) *Reading {
 	held := l.shelf().Held()
 	known := held
 	for _, h := range l.clients.All {
@@ -32,18 +42,28 @@ func (l *Log) Read() *Reading {
 		}
 	}
 	inOpenBlock := func(it access.Item) bool { return it.Span.Term == l.block.first.Term && it.Block == l.block.first.Seq }
-	return &Reading{
-		Missing: known.FromStart().Minus(held).Len(),
-		Unsafe:  held.Minus(l.onPhones(event.SafeCopies, held)).Len() + len(l.unnumbered),
+	known, unended := l.extent(known, members)
+	r := &Reading{
+		Missing: known.Minus(held).Len(),
+		Unsafe:  held.Minus(l.onPhones(event.SafeCopies, held)).Len() + len(l.own),
 		shelf:   l.shelf(), keys: l.keys,
-		items:  slices.DeleteFunc(slices.Clone(l.shelf().Items()), inOpenBlock),
-		newest: slices.Concat(l.block.entries, l.unnumbered),
+		items:   slices.DeleteFunc(slices.Clone(l.shelf().Items()), inOpenBlock),
+		newest:  slices.Concat(l.block.entries, l.unnumbered, l.ownEntries()),
+		unended: map[event.Term]int64{},
 	}
+	for _, span := range members.Vector() {
+		opened := members.OpenedAt(span.Term)
+		if r.openings = append(r.openings, opened); unended[span.Term] {
+			r.unended[span.Term] = opened
+		}
+	}
+	return r
 }
 
 // Each visits the entries of one segment at a time, in no particular order. One that a phone sent twice comes twice.
-// It returns the numbers of those that could not be read.
-func (r *Reading) Each(visit func([]access.Entry)) (unreadable event.Spans) {
+// It returns the numbers of those that could not be read, and the cuts in order.
+func (r *Reading) Each(visit func([]access.Entry)) (unreadable event.Spans, cuts []Cut) {
+	lastKnown := maps.Clone(r.unended)
 	for _, it := range r.items {
 		var entries []access.Entry
 		segment, err := r.shelf.Read(it)
@@ -53,10 +73,28 @@ func (r *Reading) Each(visit func([]access.Entry)) (unreadable event.Spans) {
 		if err != nil {
 			unreadable = unreadable.Extend(it.Span)
 		}
+		for _, e := range entries {
+			if last, unended := lastKnown[it.Span.Term]; unended && e.Actor.Phone == 0 { // a phone's clock may say anything
+				lastKnown[it.Span.Term] = max(last, e.Time)
+			}
+		}
 		visit(entries)
 	}
 	visit(r.newest)
-	return unreadable
+	return unreadable, r.cuts(slices.Sorted(maps.Values(lastKnown)))
+}
+
+// cuts runs from each of some times to the next opening of a term, and joins those that touch.
+func (r *Reading) cuts(starts []int64) (cuts []Cut) {
+	ends := append(slices.Sorted(slices.Values(r.openings)), math.MaxInt64)
+	for _, from := range starts {
+		next, _ := slices.BinarySearch(ends, from+1)
+		if len(cuts) == 0 || cuts[len(cuts)-1].Until < from {
+			cuts = append(cuts, Cut{From: from})
+		}
+		cuts[len(cuts)-1].Until = ends[next]
+	}
+	return cuts
 }
 
 // Recheck drops the segments of some entries if they are damaged, so that they are fetched again.

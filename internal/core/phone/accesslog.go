@@ -113,9 +113,10 @@ func (p *Phone) sendAccesses() {
 			if errors.Is(err, store.ErrUnreadable) {
 				break
 			}
-			if l.sent = number; err == nil {
-				m.Entries = append(m.Entries, e)
+			if err != nil {
+				e = access.Entry{Action: access.Damaged}
 			}
+			l.sent, m.Entries, m.Numbers = number, append(m.Entries, e), append(m.Numbers, number)
 		}
 		l.maySend, m.Through = false, l.sent
 		p.send(&m)

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/auditing"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/access"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -15,61 +16,59 @@ func (s *Server) loadAccessLog() {
 	for _, dealer := range s.cfg.Dealer.WithEarlier() {
 		keys = append(keys, dealer.LogKey())
 	}
-	s.accessLog = auditing.New(s.store, s.clients, keys)
+	s.accessLog = auditing.New(s.store, s.clients, s.clock, keys)
 }
 
 func (s *Server) tendAccessLog() {
-	s.accessLog.Tend(s.now.Mono, s.terms.Open(), func() bool { return s.routineMustWait() || s.rebuilding() }, s.send)
+	busy := func() bool { return s.routineMustWait() || s.rebuilding() }
+	s.accessLog.Tend(s.now.Mono, s.terms.Open(), busy, s.send)
+	if s.accessLog.BlockIsNews() && !busy() {
+		_ = s.record(roster.Change{Logged: s.accessLog.Announce()}) // the term is open, so it cannot fail
+		s.shareRosterWithAll()
+	}
 }
+
+// Nobody is the caller of what must not be logged as anyone's act.
+const Nobody = ""
 
 // OnBehalfOf runs a request of a token or a command. Whatever f reads or changes is logged under that name.
 func (s *Server) OnBehalfOf(caller string, f func(*Server)) {
+	outer := s.caller
 	s.caller = caller
-	before := len(s.roster.Acts())
 	f(s)
-	acts := s.roster.Acts()
-	for _, act := range acts[min(before, len(acts)):] {
-		if act.Record.Term == s.terms.Open() && act.Change.Standby == nil { // a server tries its standbys by itself
-			s.logAct(s.members.desk.Describe(act.Change))
-		}
-	}
-	s.caller = ""
+	s.caller = outer
 }
 
 func (s *Server) accessEntry(action access.Action, chart event.Entity, detail string) access.Entry {
-	return access.Entry{Time: s.clock.Present() / 1000, Actor: access.Actor{Name: s.caller, Verified: true}, Action: action, Chart: chart, Detail: detail}
+	return access.Entry{Time: s.clock.Site() / 1000, Actor: access.Actor{Name: s.caller, Verified: true}, Action: action, Chart: chart, Detail: detail}
 }
 
-// LogReading notes that the caller has read something, unless it did so lately. The entry reaches the disk within a
-// second, so that no reader waits for a sync.
+// LogReading notes that the caller has read something, unless it did so lately. The entry is on the disk after the next sync.
 func (s *Server) LogReading(action access.Action, chart event.Entity, detail string) {
-	s.accessLog.AddUnlessRepeat(s.accessEntry(action, chart, detail))
+	s.accessLog.NoteUnlessRepeat(s.accessEntry(action, chart, detail))
 }
 
-// LogAccess notes an access every time, and stores it at once. With no term open, it is stored once one is.
+// LogAccess notes an access every time, and sends it on its way to the phones at once.
 func (s *Server) LogAccess(action access.Action, chart event.Entity, detail string) {
-	s.accessLog.Add(s.accessEntry(action, chart, detail))
-	s.storeAccessLog()
-}
-
-func (s *Server) storeAccessLog() {
+	s.accessLog.Note(s.accessEntry(action, chart, detail))
 	if term := s.terms.Open(); term != 0 {
 		s.accessLog.Store(term)
 	}
 }
 
-func (s *Server) logAct(what string) {
-	if s.caller != "" {
+// LogAct notes a change that the caller has made. One that goes on the roster is noted as it is recorded.
+func (s *Server) LogAct(what string) {
+	if s.caller != Nobody {
 		s.LogAccess(access.Acted, event.Entity{}, what)
 	}
 }
 
 func (s *Server) logSlip(slip Slip) {
-	s.logAct(fmt.Sprintf("a slip for phone %s, as a %s", slip.Name, slip.Role))
+	s.LogAct(fmt.Sprintf("a slip for phone %s, as a %s", slip.Name, slip.Role))
 }
 
 // AccessLog is the log as it is now.
-func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read() }
+func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read(s.roster) }
 
 // RecheckAccessLog takes a reader's word that some entries could not be read.
 func (s *Server) RecheckAccessLog(unreadable event.Spans) { s.accessLog.Recheck(unreadable) }

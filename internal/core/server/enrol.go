@@ -52,7 +52,7 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 		}
 	}
 	enrolment := s.members.slips.Use(join, early)
-	enrolment.Joined = s.clock.Present()
+	enrolment.Joined = s.clock.Site()
 	return s.record(enrolment)
 }
 

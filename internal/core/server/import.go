@@ -84,7 +84,11 @@ func (s *Server) ImportAccepted(ids []event.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	return s.announce(roster.Change{Review: &roster.Review{Events: ids, Accepted: true}})
+	var err error
+	s.OnBehalfOf(Nobody, func(s *Server) { // they were accepted at the other site
+		err = s.announce(roster.Change{Review: &roster.Review{Events: ids, Accepted: true}})
+	})
+	return err
 }
 
 // ImportForReview holds for review an event that a former site had kept out of its history.

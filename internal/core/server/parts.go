@@ -241,7 +241,6 @@ func (s *Server) loadRebuild() {
 // reload drops every connection and starts again from the store, for the rare news that undoes what was believed.
 func (s *Server) reload() {
 	s.Commit()
-	s.storeAccessLog()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		s.out.Durable = append(s.out.Durable, Send{Conn: conn, Close: true})
 	}

@@ -67,13 +67,21 @@ func (s *Server) refuseForbidden(b *sequencer.Batch) {
 	}
 }
 
-// asksToRead reports whether a message is a request for charts, or for facts about them.
-func asksToRead(m wire.Message) bool {
+// maySend is the table of a client's messages, by the role that each needs. One that has no row is refused.
+// None is logged here: a phone fetches charts that nobody opens, and logs for itself what its user reads.
+func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	switch m.(type) {
 	case *wire.AskChart, *wire.AskCharts, *wire.AskList, *wire.AskStamped:
-		return true
+		return role.Reads(), true
+	case *wire.Submit:
+		return true, true // refuseForbidden judges each write, since some may be from before a change of role
+	case *wire.Ping, *wire.Presence, *wire.Report, *wire.Remnants, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,
+		*wire.Listening, *wire.Voids, *wire.Waiting, *wire.Ack, *wire.Chunk, *wire.Got, *wire.Echo,
+		*wire.Begun, *wire.Sample, *wire.KitWord, *wire.NoRoom, *wire.Erased, *wire.LogHeld, *wire.LogSegments,
+		*wire.Accesses, *wire.Roster:
+		return true, true // these show no record, and every phone keeps copies
 	}
-	return false
+	return false, false
 }
 
 // holderKey encrypts the runs that are sent to holders. It is nil on a server that deals no keys.

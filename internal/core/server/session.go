@@ -98,7 +98,9 @@ func (s *Server) onEcho(c *session, m *wire.Echo) {
 }
 
 func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
-	if !c.Client.Member.Role.Reads() && asksToRead(m) {
+	if allowed, listed := maySend(c.Client.Member.Role, m); !listed {
+		return fmt.Errorf("an unexpected %T", m)
+	} else if !allowed {
 		return nil // the phone may not have heard of its new role yet, so the connection stays
 	}
 	switch m := m.(type) {

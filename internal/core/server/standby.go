@@ -48,3 +48,6 @@ func (s *Server) Gathering() bool { return s.wasWorking || s.rebuild.planner.Sho
 
 // Time is the site's.
 func (s *Server) Time() time.Time { return time.UnixMilli(s.clock.Present()) }
+
+// SiteTime is the time of day and the date. Unlike Time, it follows the phones if the server's own clock is slow.
+func (s *Server) SiteTime() time.Time { return time.UnixMilli(s.clock.Site()) }

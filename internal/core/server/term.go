@@ -21,9 +21,10 @@ func (s *Server) considerTerm() {
 // openTerm goes on in a new term. The roll call carries on, if one is under way.
 func (s *Server) openTerm() {
 	s.Commit()
-	if !s.terms.Begin() {
+	if !s.terms.Begin(s.accessLog.End()) {
 		return
 	}
+	s.accessLog.Begin(s.terms.Open())
 	s.cfg.New = false
 	sessions := s.leaveTerm()
 	for _, url := range slices.Backward(s.cfg.Addresses) {
@@ -155,7 +156,13 @@ func (s *Server) rosterChanged() {
 }
 
 // record adds a change to the roster. Every record but a term's opening comes this way.
-func (s *Server) record(change roster.Change) error { return s.terms.Record(change, s.makeRoom) }
+func (s *Server) record(change roster.Change) error {
+	err := s.terms.Record(change, s.makeRoom)
+	if err == nil && change.AskedFor() {
+		s.LogAct(s.members.desk.Describe(change))
+	}
+	return err
+}
 
 // makeRoom goes on in a new term, if the open one's log cannot take so many more bytes.
 func (s *Server) makeRoom(bytes int) {

@@ -1,6 +1,7 @@
 package sitetime
 
 import (
+	"cmp"
 	"time"
 
 	"lifeboat/internal/model/clock"
@@ -63,6 +64,9 @@ func (c *Clock) Present() int64 {
 	}
 	return min(own, c.Now.Wall)
 }
+
+// Site is the time that people are shown: that of the clocks that agree, and otherwise Present.
+func (c *Clock) Site() int64 { return cmp.Or(c.Agreed(), c.Present()) }
 
 // Believed is the time to give to what happens now and has no clock of its own. Where two clocks agree it is theirs, since
 // the floor may have been set by a fast one, and so may the kit's date.

@@ -9,7 +9,8 @@
 //  2. Only the site's servers can read or make a segment. A phone can lose one, and cannot alter it.
 //  3. No segment is deleted unless it is damaged, or another on the same shelf covers it, or its phone erases itself.
 //
-// A segment's data is in a box, as package run defines that, under HMAC(holder key, `L`). Inside is a CBOR array of six
-// deflated parts, which `columns` in segment.go lists. Up to 16,384 entries make a block. The server copies each block to six
+// A segment's data is in a box, as package run defines that, under HMAC(holder key, `L`). Inside is a CBOR array of seven
+// deflated parts, which `columns` in segment.go lists; 0.7.0 wrote the first six.
+// Up to 16,384 entries make a block. The server copies each block to six
 // phones of any role, and to every spare and mirror.
 package access

@@ -22,7 +22,13 @@ const (
 	SignedIn       Action = "signed_in"      // with a PIN, or to the console
 	FailedToSignIn Action = "failed_sign_in" // the PIN was wrong
 	GaveNoPIN      Action = "gave_no_pin"    // somebody began to use a phone on their own word
+	Damaged        Action = "damaged"        // it stands for an entry that its device could no longer read
 )
+
+// Routine reports whether a phone logs the action only once in a RepeatWindow.
+func (a Action) Routine() bool {
+	return a == OpenedChart || a == PrintedChart || a == ReadList || a == SignedIn || a == GaveNoPIN
+}
 
 // An Entry is one access.
 type Entry struct {
@@ -32,6 +38,8 @@ type Entry struct {
 	Action Action
 	Chart  event.Entity // zero unless it is of one chart
 	Detail string
+	// Serial tells apart entries of one device that are otherwise alike. One that is handed over twice has the same both times.
+	Serial uint64 `cbor:"-"`
 }
 
 // An Actor is who made an access.
@@ -60,10 +68,19 @@ func (e Entry) Bounded() Entry {
 	return e
 }
 
-// ToTheMinute rounds the entry's time down. Routine readings are logged so, since their seconds would be a third of the log.
+// ToTheMinute rounds the entry's time down. A phone logs routine readings so, since their seconds would be a third of the log.
 func (e Entry) ToTheMinute() Entry {
 	e.Time -= e.Time % 60
 	return e
+}
+
+// MayBeRounded reports whether the access may have been at any time in the entry's minute. Up to 0.7.0, a server
+// rounded its own routine entries too, and the readings of its feed.
+func (e Entry) MayBeRounded() bool {
+	if e.Time%60 != 0 || e.Serial != 0 {
+		return false
+	}
+	return e.Action.Routine() || e.Action == Exported
 }
 
 func cut(text string, bytes int) string { return strings.ToValidUTF8(text[:min(len(text), bytes)], "") }

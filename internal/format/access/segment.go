@@ -54,11 +54,12 @@ type columns struct {
 	Counts      []byte // how many entries each actor has
 	// For each entry: the distance from the actor's last chart in that list, the place in Deeds, and the time since Start.
 	ChartSteps, DeedOf, Seconds, Minutes, Hours []byte `cbor:"-"`
+	Serials                                     []byte `cbor:"-"` // empty in a segment of 0.7.0
 }
 
 // encode deflates the lists and each long column separately, so that each has a code that suits it.
 func (c *columns) encode() []byte {
-	parts := [][]byte{pack.Encode(c), c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes, c.Hours}
+	parts := [][]byte{pack.Encode(c), c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes, c.Hours, c.Serials}
 	for i, part := range parts {
 		parts[i] = pack.Deflate(part)
 	}
@@ -66,7 +67,7 @@ func (c *columns) encode() []byte {
 }
 
 func (c *columns) decode(data []byte) (err error) {
-	var parts [6][]byte
+	var parts [][]byte
 	if err := pack.Decode(data, &parts); err != nil {
 		return err
 	}
@@ -75,7 +76,10 @@ func (c *columns) decode(data []byte) (err error) {
 			return err
 		}
 	}
-	c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes, c.Hours = parts[1], parts[2], parts[3], parts[4], parts[5]
+	if parts = append(parts, nil); len(parts) < 7 {
+		return ErrUnreadable
+	}
+	c.ChartSteps, c.DeedOf, c.Seconds, c.Minutes, c.Hours, c.Serials = parts[1], parts[2], parts[3], parts[4], parts[5], parts[6]
 	return pack.Decode(parts[0], c)
 }
 
@@ -130,6 +134,7 @@ func Pack(key trust.SharedKey, label Label, entries []Entry) Segment {
 			c.Seconds = binary.AppendUvarint(c.Seconds, since%60)
 			c.Minutes = binary.AppendUvarint(c.Minutes, since/60%60)
 			c.Hours = binary.AppendUvarint(c.Hours, since/3600)
+			c.Serials = binary.AppendUvarint(c.Serials, e.Serial)
 			last = chart
 		}
 	}
@@ -165,12 +170,16 @@ func (c *columns) entries() (entries []Entry, err error) {
 		for range next(&c.Counts) {
 			chart += next(&c.ChartSteps)
 			deed, at := next(&c.DeedOf), c.Start+int64(3600*next(&c.Hours)+60*next(&c.Minutes)+next(&c.Seconds))
+			var serial uint64
+			if len(c.Serials) > 0 {
+				serial = next(&c.Serials)
+			}
 			if err != nil || chart >= uint64(min(len(c.Types), len(c.Keys))) || deed >= uint64(len(c.Deeds)) {
 				return nil, ErrUnreadable
 			}
 			entries = append(entries, Entry{
 				Time: at, Actor: actor, Action: c.Deeds[deed].Action, Detail: c.Deeds[deed].Detail,
-				Chart: event.Entity{Type: c.Types[chart], Key: c.Keys[chart]},
+				Chart: event.Entity{Type: c.Types[chart], Key: c.Keys[chart]}, Serial: serial,
 			})
 		}
 	}

@@ -58,7 +58,7 @@ func (r *Roster) Namesakes() []Namesake { return slices.Clip(r.namesakes) }
 // changeCarers adds carers, gives them new PINs, or removes them.
 func (r *Roster) changeCarers(changed []Carer) {
 	if r.carers == nil {
-		r.carers, r.everCarers = map[string]Carer{}, map[string]bool{}
+		r.carers, r.everCarers = map[string]Carer{}, map[string]string{}
 	}
 	for _, c := range changed {
 		key := CarerKey(c.Name)
@@ -66,10 +66,10 @@ func (r *Roster) changeCarers(changed []Carer) {
 			delete(r.carers, key)
 			continue
 		}
-		if _, listed := r.carers[key]; !listed && r.everCarers[key] {
+		if _, listed := r.carers[key]; !listed && r.everCarers[key] != "" {
 			r.namesakes = append(r.namesakes, Namesake{Key: key, Tag: c.Salt})
 		}
-		r.carers[key], r.everCarers[key] = c, true
+		r.carers[key], r.everCarers[key] = c, c.Name
 	}
 }
 
@@ -87,6 +87,9 @@ func (r *Roster) Carer(name string) (Carer, bool) {
 	c, listed := r.carers[CarerKey(name)]
 	return c, listed
 }
+
+// EverCarer gives the roster's spelling of a name that is or was a carer's, and otherwise nothing.
+func (r *Roster) EverCarer(name string) string { return r.everCarers[CarerKey(name)] }
 
 // HasCarers reports whether any carer is listed. Until one is, nobody is asked to sign in.
 func (r *Roster) HasCarers() bool { return len(r.carers) > 0 }

@@ -78,6 +78,8 @@ type Change struct {
 	Carers []Carer `cbor:"241,keyasint,omitempty"`
 	// NoteKeys open restricted notes.
 	NoteKeys []NoteKey `cbor:"242,keyasint,omitempty"`
+	// Logged says how far a term's access log has come. If it goes with an Opening, that log ended there.
+	Logged *Logged `cbor:"244,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`

@@ -118,6 +118,13 @@ func (c Change) byOperator() bool {
 		len(c.Dismiss) > 0 || len(c.Reject) > 0 || c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
 }
 
+// AskedFor reports whether the change is one that somebody asks for. A server makes some acts by itself: it tries its
+// standbys, publishes its keys, and ends whatever slips other servers may have made in a new slip's name.
+func (c Change) AskedFor() bool {
+	own := c.Standby != nil || c.Set != nil && c.Set.Name == SettingHandoverKey || c.Cancel != nil && c.Cancel.Slip == SlipID{}
+	return c.byOperator() && !own
+}
+
 // Acts is the operators' records, in order. It is the roster's own list, to be read and not kept.
 func (r *Roster) Acts() []Act { return slices.Clip(r.acts) }
 

@@ -26,8 +26,9 @@ type state struct {
 	certified    []trust.Cert // as sightings gave them, and not yet checked
 	dealing      Dealing
 	settings     map[string]string
-	carers       map[string]Carer // by CarerKey
-	everCarers   map[string]bool  // those, and the removed
+	carers       map[string]Carer  // by CarerKey
+	everCarers   map[string]string // the names of those, and of the removed
+	logged       []LogExtent
 	namesakes    []Namesake
 	noteKeys     []NoteKey
 	writtenOff   event.Spans
@@ -98,6 +99,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	r.noteHeard(at.Term, c)
 	r.decisions.apply(at, c)
 	r.noteServer(c)
+	r.noteLogged(c)
 	switch {
 	case c.Open != nil:
 		r.opened = c.Open.Time

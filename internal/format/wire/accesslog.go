@@ -37,7 +37,8 @@ type LogSegments struct {
 type Accesses struct {
 	_       struct{} `cbor:",toarray"`
 	Entries []access.Entry
-	Through uint64 // the phone's own number for the last of them
+	Numbers []uint64 // the phone's own, one for each entry
+	Through uint64   // the phone's own number for the last of them
 }
 
 // AskAccesses lets a phone send one Accesses, now or when it next has an entry.

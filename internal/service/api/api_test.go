@@ -120,11 +120,11 @@ func TestSigningInAndOut(t *testing.T) {
 	signIn(`{}`, 401)
 	signIn(`{"token":"`+s.secrets[token.Write]+`"}`, 403)
 	signIn(kitRequest(must(kit.New("Other", nil, time.Now(), rand.Reader))), 403)
-	for body, afterwards := range map[string]int{`{"token":"` + s.secrets[token.Operator] + `"}`: 200, kitRequest(s.kit): 401} {
+	for _, body := range []string{`{"token":"` + s.secrets[token.Operator] + `"}`, kitRequest(s.kit)} {
 		session := request{path: v1 + "session", header: signIn(body, 204), role: nobody}
 		s.expect(session, 200, fields{"role": "operator", "site": "Ridge"})
 		s.expect(request{method: http.MethodDelete, path: session.path, header: session.header, role: nobody}, 204, nil)
-		s.expect(session, afterwards, nil)
+		s.expect(session, 401, nil)
 	}
 }
 

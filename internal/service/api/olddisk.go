@@ -15,19 +15,9 @@ import (
 var errNoPhoneYet = errors.New("no phone has reached this server since it started, so it cannot tell whether that token has been revoked; " +
 	"open the app on a phone, or use a new token, or sign in again with the kit")
 
-// beforeAnyPhone is the routes that need not wait: they show no record and grant nothing, or care cannot wait for them.
-var beforeAnyPhone = map[string]bool{
-	"GET /status": true, "GET /exposure": true, "GET /addresses": true, "GET /invitations": true, "GET /closing": true,
-	"GET /report-items": true, "GET /drugs": true, "GET /drug-classes": true, "POST /kit-checks": true, "POST /writes": true,
-}
-
-// mustAwaitPhone reports whether a request's token is older than this run of the server, and no phone is known to have
-// brought its roster since.
-func (a *api) mustAwaitPhone(r *http.Request, role token.Role, metPhone bool) bool {
-	if role == token.Monitor || beforeAnyPhone[r.Pattern] || metPhone {
-		return false
-	}
-	file, err := a.tokens.Check(token.Presented(r))
+// predatesThisRun reports whether a request's token may be older than this run of the server.
+func (a *api) predatesThisRun(r *http.Request) bool {
+	file, err := a.tokens.Find(a.tokens.Behind(token.Presented(r)))
 	return err != nil || !file.Made.After(a.began) || file.Made.After(time.Now())
 }
 

@@ -12,9 +12,10 @@ import (
 //go:embed openapi.yaml
 var description []byte
 
-func describe(w http.ResponseWriter, _ *http.Request) {
+func describe(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Content-Type", "application/yaml")
 	_, _ = w.Write(description) // there is nobody left to tell
+	return nil
 }
 
 // A router remembers its patterns, which a ServeMux will not tell, so that they can be compared with the description.

@@ -850,12 +850,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [entries, more, missing, unsafe, away]
+                required: [entries, more, missing, unsafe, away, cuts, earlier]
                 properties:
                   more: { type: boolean, description: Older entries match too }
                   missing: { type: integer, description: Entries of the log that have not come back from the phones }
                   unsafe: { type: integer, description: Entries that fewer than three phones hold }
                   away: { type: array, items: { type: string }, description: "Phones that are not connected, and may have more" }
+                  earlier: { type: integer, description: "Readings in the 12 hours before `since`, which may have been made again with no new entry" }
+                  cuts:
+                    type: array
+                    description: Times in which a server was lost, with any entries that it had not yet copied
+                    items: { type: object, required: [from, until], properties: { from: { type: string, format: date-time }, until: { type: string, format: date-time } } }
                   entries:
                     type: array
                     items:
@@ -863,6 +868,7 @@ paths:
                       required: [time, who, verified, action]
                       properties:
                         time: { type: string, format: date-time }
+                        to_the_minute: { type: boolean, description: It was at some time in that minute }
                         who: { type: string }
                         verified: { type: boolean, description: By a PIN or a token }
                         phone: { type: string }

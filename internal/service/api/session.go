@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"lifeboat/internal/format/roster"
@@ -15,22 +14,18 @@ import (
 	"lifeboat/internal/storage/token"
 )
 
-// openWhileLocked is what a server answers before it has its key. It cannot yet tell which tokens its roster revokes, so
-// it lets in no request that could go on to read records once the key comes.
-var openWhileLocked = []string{"/status", "/session", "/health", "/metrics"}
-
 // lockedDetail goes with a locked server's refusals, so that the console can ask for the kit.
 var lockedDetail = map[string]bool{"locked": true}
 
 // require lets through only requests whose token has a role. It logs what operators change.
-func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
+func (a *api) require(role token.Role, exempt exemptions, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := a.host.AwaitKey(r.Context()); err != nil && !slices.Contains(openWhileLocked, r.URL.Path) {
+		if err := a.host.AwaitKey(r.Context()); err != nil && exempt&whileLocked == 0 {
 			return &reply.Error{Status: http.StatusServiceUnavailable, Err: err, Detail: lockedDetail}
 		}
 		metPhone := a.metPhone.Load() // first, or a phone could come between the two
 		who, err := a.authorise(w, r, token.Presented(r), role)
-		if err == nil && a.mustAwaitPhone(r, role, metPhone) {
+		if err == nil && !metPhone && exempt&beforeAnyPhone == 0 && a.predatesThisRun(r) {
 			if err = a.awaitPhone(r.Context()); err == nil { // which may have brought this token's revocation
 				who, err = a.authorise(w, r, token.Presented(r), role)
 			}
@@ -91,6 +86,12 @@ func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
 	who, err := a.authorise(w, r, in.Token, token.Operator)
 	if err != nil {
 		return err
+	}
+	if file, _ := a.tokens.Check(in.Token); !file.SignIn {
+		// On a full disk the browser keeps the token itself, or nobody could sign in to see what is wrong.
+		if own, err := a.tokens.SignInWith(token.HashOf(in.Token), who.Name); err == nil {
+			in.Token = own
+		}
 	}
 	a.log.Info("an operator signed in", "token", who.Name, "from", r.RemoteAddr)
 	a.logSignIn(who)

@@ -20,13 +20,13 @@ var errNoRoster = errors.New("no phone has brought this server the site's tokens
 
 // findToken goes by the roster, so that a token or a revocation holds from the moment that it has come, in every role.
 func (a *api) findToken(ctx context.Context, secret string) (token.Token, error) {
-	hash := token.HashOf(secret)
+	hash := a.tokens.Behind(secret)
 	if secret == "" || a.tokens.Revoked(hash) {
 		return token.Token{}, token.ErrUnknown
 	}
 	var who token.Token
 	var refusal error
-	file, errFile := a.tokens.Check(secret)
+	file, errFile := a.tokens.Find(hash)
 	notMadeHere := errors.Is(errFile, token.ErrUnknown)
 	mayYetCome := notMadeHere && a.host.GatheringRoster()
 	err := a.withRoster(ctx, func(r *roster.Roster, now time.Time) {
@@ -55,8 +55,8 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 // writer is the token of a request that writes.
 func (a *api) writer(r *http.Request) (token.Hash, error) {
 	secret := token.Presented(r)
-	hash := token.HashOf(secret)
-	if file, err := a.tokens.Check(secret); err == nil && file.SignIn {
+	hash := a.tokens.Behind(secret)
+	if file, err := a.tokens.Find(hash); err == nil && file.SignIn {
 		return hash, a.peek(r.Context(), func(s *server.Server) { s.NoteSignIn(signInOf(file, s.Time())) })
 	}
 	return hash, nil

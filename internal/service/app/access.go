@@ -17,37 +17,54 @@ import (
 	"lifeboat/internal/model/phrase"
 )
 
-// logWithin is how long a note waits for its opening to reach the disk. A full phone must not keep it from a carer.
+// logWithin is how long an answer waits for its entry to reach the disk. A full phone must not keep it from a carer.
 const logWithin = 3 * time.Second
 
 var errNoSuchNote = errors.New("that note is not on the open chart")
 
-// logReading puts a screen's request in the access log, if it shows records.
-func (a *App) logReading(method string, argument []byte) {
-	key := func() string { return gjson.GetBytes(argument, "key").Str }
-	log := func(action access.Action, chart event.Entity, detail string) {
-		a.host.Do(func(p *phone.Phone, now clock.Now) {
-			if action != access.ReadList || p.User().Name != "" { // the board is drawn behind the lock, before anybody is there
-				p.LogReading(now, action, chart, detail)
+// A logRule puts a request in the access log, once it has been answered and before the screen has that answer.
+type logRule func(host *phonehost.Host, argument []byte)
+
+// logsNothing is for a request that shows no patient's record.
+func logsNothing(*phonehost.Host, []byte) {}
+
+// engineLogs is for a request whose entry has been made, and has only to reach the disk.
+func engineLogs(host *phonehost.Host, _ []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), logWithin)
+	defer cancel()
+	_ = host.Flush(ctx) // the entry is then stored as soon as there is room
+}
+
+func logsList(name string) logRule {
+	return func(host *phonehost.Host, _ []byte) {
+		host.Do(func(p *phone.Phone, now clock.Now) {
+			if p.User().Name != "" { // the board is drawn behind the lock, before anybody is there
+				p.LogReading(now, access.ReadList, event.Entity{}, name)
 			}
 		})
 	}
-	switch method {
-	case "chart", "flowsheet":
-		log(access.OpenedChart, patient(key()), "")
-	case "unit":
-		log(access.OpenedChart, unit(key()), "")
-	case "paper":
-		log(access.PrintedChart, patient(gjson.ParseBytes(argument).Str), "")
-	case "board", "boardTop":
-		log(access.ReadList, event.Entity{}, "board")
-	case "units", "inbox", "find", "handover", "due", "overview":
-		log(access.ReadList, event.Entity{}, method)
-	case "refer":
-		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogAccess(now, access.Exported, patient(key()), "referral") })
-	case "rescue":
-		a.host.Do(func(p *phone.Phone, now clock.Now) { p.LogAccess(now, access.Exported, event.Entity{}, "rescue file") })
+}
+
+// logsChart finds the chart's key at a path in the argument.
+func logsChart(action access.Action, chart func(key string) event.Entity, path string) logRule {
+	return func(host *phonehost.Host, argument []byte) {
+		key := gjson.GetBytes(argument, path).Str
+		host.Do(func(p *phone.Phone, now clock.Now) { p.LogReading(now, action, chart(key), "") })
 	}
+}
+
+// logsFile is for a file that any chart could be in.
+func logsFile(name string) logRule {
+	return func(host *phonehost.Host, _ []byte) { logExport(host, event.Entity{}, name) }
+}
+
+func logsReferral(host *phonehost.Host, argument []byte) {
+	logExport(host, patient(gjson.GetBytes(argument, "key").Str), "referral")
+}
+
+func logExport(host *phonehost.Host, chart event.Entity, detail string) {
+	host.Do(func(p *phone.Phone, now clock.Now) { p.LogAccess(now, access.Exported, chart, detail) })
+	engineLogs(host, nil)
 }
 
 type noteRequest struct {
@@ -63,7 +80,7 @@ type OpenedNote struct {
 
 // openNote opens a restricted note of the open chart. Its text goes to the screen, and into no cache.
 func (a *App) openNote(in noteRequest) (OpenedNote, error) {
-	host, body, err := a.decryptNote(in)
+	body, err := a.decryptNote(in)
 	switch {
 	case errors.Is(err, restricted.ErrReasonNeeded):
 		return OpenedNote{NeedsReason: true}, nil
@@ -72,28 +89,22 @@ func (a *App) openNote(in noteRequest) (OpenedNote, error) {
 	case err != nil:
 		return OpenedNote{}, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), logWithin)
-	defer cancel()
-	_ = host.Flush(ctx) // the entry is then stored as soon as there is room
 	return OpenedNote{Body: body}, nil
 }
 
-func (a *App) decryptNote(in noteRequest) (host *phonehost.Host, body []byte, err error) {
+func (a *App) decryptNote(in noteRequest) (body []byte, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.host == nil {
-		return nil, nil, errNotJoined
-	}
-	if err := a.checkRole("openNote"); err != nil {
-		return nil, nil, err
+		return nil, errNotJoined
 	}
 	for _, chart := range a.open.entities {
 		for _, e := range a.files().History(chart) {
 			if e.ID == in.ID {
 				a.host.Do(func(p *phone.Phone, now clock.Now) { body, err = p.OpenNote(now, &e.Event, in.Reason) })
-				return a.host, body, err
+				return body, err
 			}
 		}
 	}
-	return nil, nil, errNoSuchNote
+	return nil, errNoSuchNote
 }

@@ -5,147 +5,161 @@ import (
 	"fmt"
 
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wording"
 )
 
-// Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
-func (a *App) Call(method string, argument []byte) ([]byte, error) {
-	switch method {
-	case "join":
-		return call(argument, func(link string) (any, error) { return nil, a.Join(link) })
-	case "work":
-		return call(argument, a.Work)
-	case "write":
-		return call(argument, a.Write)
-	case "openNote":
-		return call(argument, a.openNote)
-	case "readReferral":
-		return call(argument, checked(a, (*check).readReferral))
-	case "admit":
-		return call(argument, a.admit)
-	case "checkStatement":
-		return call(argument, a.checkStatement)
-	case "slipAddress":
-		return call(argument, slipAddress)
-	case "scan":
-		return call(argument, scan)
-	case "warnings":
-		return call(argument, checked(a, (*check).draft))
-	case "checkWristband":
-		return call(argument, checked(a, (*check).wristband))
-	case "checkUnit":
-		return call(argument, checked(a, (*check).label))
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if method != "status" && a.host == nil {
-		return nil, errNotJoined
-	}
-	if err := a.checkRole(method); err != nil {
-		return nil, err
-	}
-	a.logReading(method, argument)
-	return a.query(method, argument)
+// A call is one row of the table of the screens' requests. What has no row is refused.
+type call struct {
+	needs  need
+	logs   logRule
+	answer answerer
 }
 
-// query answers the requests that wait for no sync and no server.
-func (a *App) query(method string, argument []byte) ([]byte, error) {
-	switch method {
-	case "status":
-		return json.Marshal(a.status())
-	case "board":
-		return json.Marshal(a.rows())
-	case "units":
-		return json.Marshal(a.units())
-	case "inbox":
-		return json.Marshal(a.inbox())
-	case "handover":
-		return json.Marshal(a.handover())
-	case "checkpoints":
-		return json.Marshal(a.checkpoints())
-	case "wording":
-		return json.Marshal(wording.Settings(a.setting).Languages())
-	case "servers":
-		return json.Marshal(a.servers())
-	case "rescue":
-		file, err := a.rescue()
+// An answerer takes JSON and gives JSON.
+type answerer func(a *App, argument []byte) ([]byte, error)
+
+// A need is what a phone must be to make a call.
+type need int
+
+const (
+	mayRead   need = iota // a carer's or a reader's
+	anyRole               // it shows nobody else's records; the engine itself refuses a write that the role forbids
+	anyDevice             // even before it has joined a site
+)
+
+var calls = map[string]call{
+	"join":           {anyDevice, logsNothing, waiting(func(a *App, link string) (any, error) { return nil, a.Join(link) })},
+	"status":         {anyDevice, logsNothing, (*App).answerStatus},
+	"work":           {anyDevice, logsNothing, waiting((*App).Work)},
+	"checkStatement": {anyDevice, logsNothing, waiting((*App).checkStatement)},
+	"slipAddress":    {anyDevice, logsNothing, pure(slipAddress)},
+	"scan":           {anyDevice, logsNothing, pure(scan)},
+
+	"write":        {anyRole, logsNothing, waiting((*App).Write)},
+	"servers":      {anyRole, logsNothing, plain((*App).servers)},
+	"lookAt":       {anyRole, logsNothing, atOnce((*App).lookAt)},
+	"checkpoints":  {anyRole, logsNothing, plain((*App).checkpoints)},
+	"wording":      {anyRole, logsNothing, plain(func(a *App) any { return wording.Settings(a.setting).Languages() })},
+	"isKitCode":    {anyRole, logsNothing, sure(func(_ *App, code string) bool { return isKitCode(code) })},
+	"agreeToKit":   {anyRole, logsNothing, atOnce((*App).agreeToKit)},
+	"dismiss":      {anyRole, logsNothing, sure((*App).dismiss)},
+	"inbox":        {anyRole, logsList("inbox"), plain((*App).inbox)},
+	"rescue":       {anyRole, logsFile("rescue file"), atOnce((*App).rescue)},
+	"handoverFile": {anyRole, logsFile("handover file"), atOnce((*App).handoverFile)},
+
+	"board":          {mayRead, logsList("board"), plain((*App).rows)},
+	"boardTop":       {mayRead, logsList("board"), sure((*App).boardTop)},
+	"units":          {mayRead, logsList("units"), plain((*App).units)},
+	"handover":       {mayRead, logsList("handover"), plain((*App).handover)},
+	"due":            {mayRead, logsList("due"), sure((*App).due)},
+	"find":           {mayRead, logsList("find"), sure((*App).find)},
+	"overview":       {mayRead, logsList("overview"), sure((*App).overview)},
+	"warnings":       {mayRead, logsList("checks"), asCheck((*check).draft)},
+	"checkWristband": {mayRead, logsList("checks"), asCheck((*check).wristband)},
+	"checkUnit":      {mayRead, logsList("checks"), asCheck((*check).label)},
+	"readReferral":   {mayRead, logsList("checks"), asCheck((*check).readReferral)},
+	"admit":          {mayRead, logsList("checks"), waiting((*App).admit)},
+	"chart":          {mayRead, logsChart(access.OpenedChart, patient, "key"), sure((*App).chart)},
+	"flowsheet":      {mayRead, logsChart(access.OpenedChart, patient, "key"), sure((*App).flowsheet)},
+	"unit":           {mayRead, logsChart(access.OpenedChart, unit, "key"), sure((*App).unitChart)},
+	"paper":          {mayRead, logsChart(access.PrintedChart, patient, "@this"), sure((*App).paper)},
+	"picture":        {mayRead, logsList("photos"), sure((*App).picture)}, // only a chart, which is logged, gives a picture's key
+	"refer":          {mayRead, logsReferral, atOnce((*App).refer)},
+	"openNote":       {mayRead, engineLogs, waiting((*App).openNote)},
+	"signIn":         {mayRead, engineLogs, sure((*App).signIn)},
+	"useWithoutPin":  {mayRead, logsNothing, sure((*App).useWithoutPIN)}, // the engine logs it, and nobody need wait for that
+
+	"carers":       {mayRead, logsNothing, plain((*App).carers)},
+	"findCarer":    {mayRead, logsNothing, sure((*App).findCarer)},
+	"bearsOnFlag":  {mayRead, logsNothing, sure((*App).bearsOnFlag)},
+	"shown":        {mayRead, logsNothing, sure((*App).noteShown)},
+	"checkWard":    {mayRead, logsNothing, sure((*App).checkWard)},
+	"reportItems":  {mayRead, logsNothing, atOnce((*App).reportItems)},
+	"drugNames":    {mayRead, logsNothing, atOnce((*App).drugNames)},
+	"drugCoverage": {mayRead, logsNothing, atOnce((*App).drugCoverage)},
+	"readTime":     {mayRead, logsNothing, atOnce((*App).readTime)},
+	"readNumber":   {mayRead, logsNothing, pure(words.ParseNumber)},
+	"unknown":      {mayRead, logsNothing, pure(unknown)},
+}
+
+// Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
+func (a *App) Call(method string, argument []byte) ([]byte, error) {
+	row, listed := calls[method]
+	if !listed {
+		return nil, fmt.Errorf("the app has no call named %q", method)
+	}
+	if row.needs == anyDevice {
+		return row.answer(a, argument)
+	}
+	a.mu.Lock()
+	host := a.host
+	a.mu.Unlock()
+	switch {
+	case host == nil:
+		return nil, errNotJoined
+	case row.needs == mayRead && !host.Status().Self.Role.Reads():
+		return nil, errMayNotRead
+	}
+	answer, err := row.answer(a, argument)
+	if err == nil {
+		row.logs(host, argument)
+	}
+	return answer, err
+}
+
+// waiting adapts a request that may wait for a sync or a server, and so takes the app's lock only when it needs it.
+func waiting[In, Out any](f func(*App, In) (Out, error)) answerer {
+	return func(a *App, argument []byte) ([]byte, error) {
+		var in In
+		if _, takesNone := any(in).(struct{}); !takesNone {
+			if err := json.Unmarshal(argument, &in); err != nil {
+				return nil, err
+			}
+		}
+		out, err := f(a, in)
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(file)
-	case "handoverFile":
-		return call(argument, a.handoverFile)
-	case "due":
-		return call(argument, sure(a.due))
-	case "carers":
-		return json.Marshal(a.carers())
-	case "findCarer":
-		return call(argument, sure(a.findCarer))
-	case "signIn":
-		return call(argument, sure(a.signIn))
-	case "useWithoutPin":
-		return call(argument, sure(a.useWithoutPIN))
-	case "find":
-		return call(argument, sure(a.find))
-	case "chart":
-		return call(argument, sure(a.chart))
-	case "boardTop":
-		return call(argument, sure(a.boardTop))
-	case "overview":
-		return call(argument, sure(a.overview))
-	case "flowsheet":
-		return call(argument, sure(a.flowsheet))
-	case "bearsOnFlag":
-		return call(argument, sure(a.bearsOnFlag))
-	case "refer":
-		return call(argument, a.refer)
-	case "paper":
-		return call(argument, sure(a.paper))
-	case "picture":
-		return call(argument, sure(a.picture))
-	case "unit":
-		return call(argument, sure(a.unitChart))
-	case "shown":
-		return call(argument, sure(a.noteShown))
-	case "dismiss":
-		return call(argument, sure(a.dismiss))
-	case "checkWard":
-		return call(argument, sure(a.checkWard))
-	case "reportItems":
-		return call(argument, a.reportItems)
-	case "drugNames":
-		return call(argument, a.drugNames)
-	case "drugCoverage":
-		return call(argument, a.drugCoverage)
-	case "readNumber":
-		return call(argument, words.ParseNumber)
-	case "readTime":
-		return call(argument, a.readTime)
-	case "isKitCode":
-		return call(argument, sure(isKitCode))
-	case "agreeToKit":
-		return call(argument, a.agreeToKit)
-	case "lookAt":
-		return call(argument, a.lookAt)
-	case "unknown":
-		return call(argument, unknown)
+		return json.Marshal(out)
 	}
-	return nil, fmt.Errorf("the app has no call named %q", method)
 }
 
-func call[In, Out any](argument []byte, f func(In) (Out, error)) ([]byte, error) {
-	var in In
-	if err := json.Unmarshal(argument, &in); err != nil {
-		return nil, err
+// atOnce adapts a request that has the app to itself until its answer is encoded.
+func atOnce[In, Out any](f func(*App, In) (Out, error)) answerer {
+	answer := waiting(f)
+	return func(a *App, argument []byte) ([]byte, error) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.host == nil { // it has just been closed
+			return nil, errNotJoined
+		}
+		return answer(a, argument)
 	}
-	out, err := f(in)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(out)
 }
 
-// sure adapts a function that cannot fail.
-func sure[In, Out any](f func(In) Out) func(In) (Out, error) {
-	return func(in In) (Out, error) { return f(in), nil }
+func (a *App) answerStatus([]byte) ([]byte, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return json.Marshal(a.status())
+}
+
+// plain is sure for a request that takes no argument.
+func plain[Out any](f func(*App) Out) answerer {
+	return sure(func(a *App, _ struct{}) Out { return f(a) })
+}
+
+// pure adapts a request that needs nothing of the app.
+func pure[In, Out any](f func(In) (Out, error)) answerer {
+	return waiting(func(_ *App, in In) (Out, error) { return f(in) })
+}
+
+// asCheck adapts a check.
+func asCheck[In, Out any](try func(*check, In) (Out, error)) answerer {
+	return waiting(func(a *App, in In) (Out, error) { return checked(a, try)(in) })
+}
+
+// sure is atOnce for a request that cannot fail.
+func sure[In, Out any](f func(*App, In) Out) answerer {
+	return atOnce(func(a *App, in In) (Out, error) { return f(a, in), nil })
 }

@@ -11,9 +11,6 @@ import (
 	"lifeboat/internal/model/phrase"
 )
 
-// holderCalls are the screens' requests that show nobody else's records.
-var holderCalls = []string{"status", "servers", "lookAt", "checkpoints", "rescue", "handoverFile", "inbox", "dismiss", "wording", "isKitCode", "agreeToKit"}
-
 var errMayNotRead = phrase.Error("role.may_not_read")
 
 // People says what this phone may do, and who is using it.
@@ -28,14 +25,6 @@ func (a *App) people(engine phone.Status) (people People) {
 		people = People{Role: engine.Self.Role, HasCarers: p.Roster().HasCarers(), User: p.User()}
 	})
 	return people
-}
-
-// checkRole refuses a request that would show records on a phone that may not read.
-func (a *App) checkRole(method string) error {
-	if slices.Contains(holderCalls, method) || a.host.Status().Self.Role.Reads() {
-		return nil
-	}
-	return errMayNotRead
 }
 
 func (a *App) carers() (names []string) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -36,13 +37,14 @@ type Question struct {
 
 // An Access is one entry, as a reader sees it.
 type Access struct {
-	Time     time.Time     `json:"time"`
-	Who      string        `json:"who"`
-	Verified bool          `json:"verified"` // by a PIN or a token
-	Phone    string        `json:"phone,omitempty"`
-	Action   access.Action `json:"action"`
-	Chart    event.Entity  `json:"chart,omitzero"`
-	Detail   string        `json:"detail,omitempty"`
+	Time        time.Time     `json:"time"`
+	ToTheMinute bool          `json:"to_the_minute,omitempty"` // it was at some time in that minute
+	Who         string        `json:"who"`
+	Verified    bool          `json:"verified"` // by a PIN or a token
+	Phone       string        `json:"phone,omitempty"`
+	Action      access.Action `json:"action"`
+	Chart       event.Entity  `json:"chart,omitzero"`
+	Detail      string        `json:"detail,omitempty"`
 }
 
 // An Answer is some entries, and what the log may lack.
@@ -53,6 +55,16 @@ type Answer struct {
 	Unsafe  int      `json:"unsafe"`  // those that fewer than three phones hold
 	// Away names the phones that are not connected, and so may have entries that they have not handed over.
 	Away []string `json:"away"`
+	// Cuts are the times, within those asked about, in which a server was lost with whatever it had not yet copied.
+	Cuts []Cut `json:"cuts"`
+	// Earlier counts the matching readings in the twelve hours before Since. Any may have been made again with no new entry.
+	Earlier int `json:"earlier"`
+}
+
+// A Cut is an auditing.Cut, as a reader sees it.
+type Cut struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
 }
 
 // Ask reads the whole log, off the server's thread.
@@ -70,19 +82,33 @@ func Ask(ctx context.Context, backend cases.Backend, q Question) (answer Answer,
 	if err != nil {
 		return answer, err
 	}
-	found := newest{limit: q.Limit, entries: map[access.Entry]bool{}}
-	unreadable := log.Each(func(entries []access.Entry) {
+	found := newest{limit: q.Limit, entries: map[access.Entry]int{}}
+	damaged := map[access.Entry]bool{}
+	unreadable, cuts := log.Each(func(entries []access.Entry) {
 		for _, e := range entries {
-			if matches(e) {
-				found.add(e)
+			switch {
+			case e.Action == access.Damaged:
+				damaged[e] = true
+			case q.overlaps(e.Time, latest(e)):
+				if matches(e) {
+					found.add(e)
+				}
+			case standsForMore(e) && q.overlaps(e.Time, latest(e)+int64(access.RepeatWindow.Seconds())) && matches(e):
+				answer.Earlier++
 			}
 		}
 	})
+	answer.Cuts = []Cut{}
+	for _, cut := range cuts {
+		if q.overlaps(cut.From, cut.Until) {
+			answer.Cuts = append(answer.Cuts, Cut{From: timeOf(cut.From, view), Until: timeOf(max(cut.From, min(cut.Until, view.Now.Unix())), view)})
+		}
+	}
 	answer.Entries = []Access{}
 	for _, e := range found.trim() {
 		answer.Entries = append(answer.Entries, shown(e, view))
 	}
-	answer.More, answer.Missing, answer.Unsafe = found.more, log.Missing+unreadable.Len(), log.Unsafe
+	answer.More, answer.Missing, answer.Unsafe = found.more, log.Missing+unreadable.Len()+len(damaged), log.Unsafe
 	if len(unreadable) > 0 {
 		err = backend.Do(ctx, func(s *server.Server) { s.RecheckAccessLog(unreadable) })
 	}
@@ -91,9 +117,31 @@ func Ask(ctx context.Context, backend cases.Backend, q Question) (answer Answer,
 
 func shown(e access.Entry, view cases.View) Access {
 	return Access{
-		Time: time.Unix(min(max(e.Time, 0), lastSecond), 0).In(view.Now.Location()), Who: e.Actor.Name, Verified: e.Actor.Verified, Phone: phoneOf(e, view),
+		Time: timeOf(e.Time, view), ToTheMinute: e.MayBeRounded(), Who: e.Actor.Name, Verified: e.Actor.Verified, Phone: phoneOf(e, view),
 		Action: e.Action, Chart: e.Chart, Detail: e.Detail,
 	}
+}
+
+func timeOf(seconds int64, view cases.View) time.Time {
+	return time.Unix(min(max(seconds, 0), lastSecond), 0).In(view.Now.Location())
+}
+
+// latest is the last second in which an entry's access can have been made.
+func latest(e access.Entry) int64 {
+	if e.MayBeRounded() {
+		return e.Time + 59
+	}
+	return e.Time
+}
+
+// standsForMore reports whether the same access, made again soon, gets no entry of its own. That goes for the API's routes too.
+func standsForMore(e access.Entry) bool {
+	return e.Action.Routine() || strings.HasPrefix(e.Detail, "/api/")
+}
+
+// overlaps reports whether any of the time between two seconds is asked about.
+func (q Question) overlaps(from, until int64) bool {
+	return (q.Since.IsZero() || until >= q.Since.Unix()) && (q.Until.IsZero() || from <= q.Until.Unix())
 }
 
 // lastSecond is in the year 9999. JSON can show no later time, however wrong a phone's clock is.
@@ -111,9 +159,6 @@ func (q Question) test(view cases.View) (func(access.Entry) bool, error) {
 	who := roster.CarerKey(q.Who)
 	isAsked := map[event.Entity]bool{} // saves working out each spelling again
 	return func(e access.Entry) bool {
-		if !q.Since.IsZero() && e.Time < q.Since.Unix() || !q.Until.IsZero() && e.Time > q.Until.Unix() {
-			return false
-		}
 		if who != "" && roster.CarerKey(e.Actor.Name) != who && roster.CarerKey(phoneOf(e, view)) != who {
 			return false
 		}
@@ -146,28 +191,41 @@ func chartsOf(entity event.Entity, view cases.View) ([]event.Entity, error) {
 // newest keeps the latest of the entries that it is given, each once, in bounded memory.
 type newest struct {
 	limit   int
-	entries map[access.Entry]bool
+	entries map[access.Entry]int // how many accesses each stands for
 	more    bool
 }
 
 func (n *newest) add(e access.Entry) {
-	if n.entries[e] = true; len(n.entries) > 2*n.limit {
+	// A server of 0.7.0 gave no serials, and never logged an entry of its own twice.
+	if n.entries[e] == 0 || e.Actor.Phone == 0 && e.Serial == 0 {
+		n.entries[e]++
+	}
+	if len(n.entries) > 2*n.limit {
 		n.trim()
 	}
 }
 
 // trim drops all that is over the limit, and returns the rest in order.
-func (n *newest) trim() []access.Entry {
-	sorted := slices.SortedFunc(maps.Keys(n.entries), func(a, b access.Entry) int {
-		if a.Time != b.Time {
-			return cmp.Compare(b.Time, a.Time)
+func (n *newest) trim() (kept []access.Entry) {
+	for e := range n.entries {
+		if e.Serial != 0 && e.Actor.Phone != 0 { // it may also have been handed to a server of 0.7.0
+			e.Serial = 0
+			delete(n.entries, e)
 		}
-		return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b))
-	})
-	kept := min(len(sorted), n.limit)
-	for _, e := range sorted[kept:] {
-		delete(n.entries, e)
-		n.more = true
 	}
-	return sorted[:kept]
+	sorted := slices.SortedFunc(maps.Keys(n.entries), func(a, b access.Entry) int {
+		if latest(a) != latest(b) {
+			return cmp.Compare(latest(b), latest(a))
+		}
+		return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)))
+	})
+	for _, e := range sorted {
+		room := n.limit - len(kept)
+		n.more = n.more || n.entries[e] > room
+		kept = append(kept, slices.Repeat([]access.Entry{e}, min(n.entries[e], room))...)
+		if room == 0 {
+			delete(n.entries, e)
+		}
+	}
+	return kept
 }

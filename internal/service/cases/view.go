@@ -39,7 +39,7 @@ func Look(ctx context.Context, backend Backend) (view View, err error) {
 // ViewOf is Look for a caller who has the server to itself.
 func ViewOf(s *server.Server) View {
 	view := View{Snapshot: s.Snapshot(), Charts: s.Charts()}
-	view.Now = s.Time().In(ZoneOf(view.Snapshot))
+	view.Now = s.SiteTime().In(ZoneOf(view.Snapshot))
 	return view
 }
 

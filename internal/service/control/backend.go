@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"lifeboat/internal/core/ledger"
@@ -33,61 +32,6 @@ type handlers struct {
 	dir      string
 	backend  Backend
 	patients *cases.Index
-}
-
-func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
-	mux := http.NewServeMux()
-	h := handlers{dir, backend, index}
-	roleCommand.handle(mux, h.role)
-	keyCommand.handle(mux, h.key)
-	unlockCommand.handle(mux, h.unlock)
-	statusCommand.handle(mux, h.status)
-	checkpointCommand.handle(mux, h.checkpoint)
-	coverageCommand.handle(mux, h.coverage)
-	stampedCommand.handle(mux, h.stamped)
-	exposureCommand.handle(mux, h.exposure)
-	wardCommand.handle(mux, h.changeWard)
-	phoneRoleCommand.handle(mux, h.changeRole)
-	carersCommand.handle(mux, h.carers)
-	accessCommand.handle(mux, h.access)
-	openNoteCommand.handle(mux, h.openNote)
-	addCarersCommand.handle(mux, h.addCarers)
-	removeCarersCommand.handle(mux, h.removeCarers)
-	inviteCommand.handle(mux, h.invite)
-	revokeCommand.handle(mux, h.revoke)
-	retireCommand.handle(mux, h.retire)
-	revokeServerCommand.handle(mux, h.revokeServer)
-	pollKitCommand.handle(mux, h.pollKit)
-	issueKitCommand.handle(mux, h.issueKit)
-	finishKitCommand.handle(mux, h.finishKitChange)
-	slipsCommand.handle(mux, h.slips)
-	cancelSlipCommand.handle(mux, h.cancelSlip)
-	confirmRosterCommand.handle(mux, h.confirmRoster)
-	awaitSafeCommand.handle(mux, h.awaitSafe)
-	tokensCommand.handle(mux, h.tokens)
-	shareTokensCommand.handle(mux, h.shareTokens)
-	writeOffCommand.handle(mux, h.writeOff)
-	settingCommand.handle(mux, h.setting)
-	setCommand.handle(mux, h.set)
-	languageCommand.handle(mux, h.language)
-	setLanguageCommand.handle(mux, h.setLanguage)
-	rehearseCommand.handle(mux, h.rehearse)
-	forReviewCommand.handle(mux, h.forReview)
-	acceptCommand.handle(mux, h.accept)
-	rejectCommand.handle(mux, h.reject)
-	rejectedCommand.handle(mux, h.rejected)
-	heldActsCommand.handle(mux, h.heldActs)
-	dismissCommand.handle(mux, h.dismiss)
-	referCommand.handle(mux, h.refer)
-	admitCommand.handle(mux, h.admit)
-	patientListCommand.handle(mux, h.importPatients)
-	mux.HandleFunc("POST "+reportPath, h.report)
-	mux.HandleFunc("POST "+missingPath, h.missing)
-	mux.HandleFunc("POST "+chartPath, h.chart)
-	mux.HandleFunc("POST "+exportPath, h.export)
-	mux.HandleFunc("POST "+importPath, h.importEvents)
-	mux.HandleFunc("POST "+receivePath, h.receive)
-	return mux
 }
 
 // query returns what f makes of the server, once that is durable.

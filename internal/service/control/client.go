@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+
+	"lifeboat/internal/service/audit"
 )
 
 // ErrNotRunning means that no server answers for the folder.
@@ -107,8 +109,8 @@ func (path command[Args, Result]) call(ctx context.Context, c *Client, args Args
 	return result, err
 }
 
-func (path command[Args, Result]) handle(mux *http.ServeMux, f func(context.Context, Args) (Result, error)) {
-	mux.HandleFunc("POST "+string(path), func(w http.ResponseWriter, r *http.Request) {
+func (path command[Args, Result]) row(logs audit.Rule, f func(context.Context, Args) (Result, error)) route {
+	return route{string(path), logs, func(w http.ResponseWriter, r *http.Request) {
 		var args Args
 		var result Result
 		err := json.NewDecoder(r.Body).Decode(&args)
@@ -121,5 +123,5 @@ func (path command[Args, Result]) handle(mux *http.ServeMux, f func(context.Cont
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
-	})
+	}}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/rescue"
 )
 
@@ -38,6 +39,9 @@ func (h handlers) importEvents(w http.ResponseWriter, r *http.Request) {
 	head.DisallowUnknownFields() // or an event would pass for the survey, and be lost
 	if err == nil && head.Decode(&survey) != nil {
 		err = errors.New("nothing was imported: this command is of another release than the server; use the server's program")
+	}
+	if err == nil {
+		err = audit.LogAct(r.Context(), h.backend, "the start of an import of records")
 	}
 	if err == nil {
 		events, err = rescue.Import(r.Context(), h.backend, survey, io.MultiReader(head.Buffered(), r.Body), wait)

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/handover"
 )
 
@@ -102,6 +103,9 @@ type receiver struct {
 }
 
 func (r *receiver) take(ctx context.Context) (Received, error) {
+	if err := audit.LogAct(ctx, r.backend, "the handing in of a phone's file"); err != nil {
+		return Received{}, err
+	}
 	r.result.Saved = time.UnixMilli(r.file.Saved).UTC()
 	_, err := change(ctx, r.backend, func(s *server.Server) error {
 		sender, err := s.ReceiveRoster(r.file.Phone, r.file.Roster)

@@ -240,6 +240,11 @@ func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (ad
 		writes = append(writes, w)
 		return sequencer.KeyedEvent(keyOfWrite(w), w).ID, nil
 	})
+	if err := backend.Do(ctx, func(s *server.Server) {
+		s.LogAccess(access.Acted, event.Entity{Type: record.PatientType, Key: admitted.Patient}, "the taking in of a referral")
+	}); err != nil {
+		return admitted, err
+	}
 	written, err := submitAll(ctx, backend, request.By, writes)
 	if err == nil {
 		admitted.Unsafe, err = patientlist.AwaitSafe(ctx, backend, written.Union(admitted.Earlier()), request.Patience)

@@ -83,7 +83,7 @@ func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time)
 
 // FileStands reports whether a token that only the folder has may be used, at the given time of the site's.
 func FileStands(file token.Token, r *roster.Roster, now time.Time) bool {
-	if file.Revoked || file.Lapsed() || !file.SignIn && r.TokenVoid(file.Hash) || file.SignIn && file.KitChanges < r.Kit().Changes() {
+	if file.Revoked || file.Lapsed() || file.Shown != nil || !file.SignIn && r.TokenVoid(file.Hash) || file.SignIn && file.KitChanges < r.Kit().Changes() {
 		return false
 	}
 	signOuts := r.SignOuts(file.Name)
@@ -119,15 +119,7 @@ func ShareTokens(ctx context.Context, backend Backend, files token.Store) error 
 	var shared []roster.Token
 	var errRecord error
 	err = backend.Peek(ctx, func(s *server.Server) {
-		for _, file := range local {
-			switch {
-			case errRecord != nil:
-			case file.WholeName:
-				errRecord = s.RecordSignOut(recordOf(file), time.Since(file.Made))
-			case file.Revoked || !file.SignIn && FileStands(file, s.Roster(), s.Time()):
-				errRecord = s.RecordToken(recordOf(file))
-			}
-		}
+		errRecord = recordTokens(s, local)
 		shared = s.Roster().Tokens()
 	})
 	for _, t := range shared {
@@ -137,4 +129,23 @@ func ShareTokens(ctx context.Context, backend Backend, files token.Store) error 
 		}
 	}
 	return errors.Join(err, errRecord)
+}
+
+// recordTokens logs the revocation of a name once, though it leaves a file for each token. A browser that signs out revokes nothing of the site's.
+func recordTokens(s *server.Server, local map[token.Hash]token.Token) (err error) {
+	for _, file := range local {
+		record := func(s *server.Server) { err = s.RecordToken(recordOf(file)) }
+		switch {
+		case file.WholeName:
+			err = s.RecordSignOut(recordOf(file), time.Since(file.Made))
+		case file.Revoked && (file.SignIn || file.WithOthers):
+			s.OnBehalfOf(server.Nobody, record)
+		case file.Revoked || !file.SignIn && FileStands(file, s.Roster(), s.Time()):
+			record(s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

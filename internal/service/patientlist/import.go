@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/sheet"
 )
@@ -81,6 +82,9 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 	rows := result.inState(New)
 	if !request.DryRun {
 		if err := im.fillHoles(ctx, rows, min(request.Patience, longestRebuildWait)); err != nil {
+			return result, err
+		}
+		if err := audit.LogAct(ctx, backend, "the import of a list of patients"); err != nil {
 			return result, err
 		}
 	}

@@ -25,6 +25,19 @@ func (s Store) SignIn(signOuts, kitChanges int) (secret string, err error) {
 	return s.issue(Token{Name: KitSession, Role: Operator, SignIn: true, SignOuts: signOuts, KitChanges: kitChanges})
 }
 
+// SignInWith makes the token of a browser that has shown another, so that the browser need not keep that one.
+func (s Store) SignInWith(shown Hash, name string) (secret string, err error) {
+	return s.issue(Token{Name: name, Role: Operator, SignIn: true, Shown: &shown})
+}
+
+// Behind names the token whose rights a secret has. That is its own, unless it is a sign-in with a token and has not ended.
+func (s Store) Behind(secret string) Hash {
+	if file, err := s.Check(secret); err == nil && file.Shown != nil && !file.Lapsed() {
+		return *file.Shown
+	}
+	return HashOf(secret)
+}
+
 // SignOutAll stores the request that every sign-in or token of a name should end, though only another folder may have it.
 func (s Store) SignOutAll(name string) error {
 	_, err := s.issue(Token{Name: name, Role: Operator, Revoked: true, WholeName: true})

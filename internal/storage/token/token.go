@@ -42,7 +42,9 @@ const (
 var roles = []Role{Monitor, Read, Write, Operator}
 
 // Allows reports whether a token of this role may do what needs another.
-func (r Role) Allows(needed Role) bool { return slices.Index(roles, r) >= slices.Index(roles, needed) }
+func (r Role) Allows(needed Role) bool {
+	return slices.Contains(roles, needed) && slices.Index(roles, r) >= slices.Index(roles, needed)
+}
 
 const (
 	version = 1
@@ -59,7 +61,7 @@ type Token struct {
 	Role    Role   `json:"role"`
 	// Made is when the file was first written, by this machine's clock.
 	Made time.Time `json:"made,omitzero"`
-	// SignIn is set for a browser that has shown the kit. Such a token stays with its server, and ends by itself.
+	// SignIn is set for a browser that has signed in. Such a token stays with its server, and ends by itself.
 	SignIn bool `json:"sign_in,omitempty"`
 	// SignOuts is how many times every console had been signed out, as far as the server knew at a sign-in.
 	SignOuts int `json:"sign_outs,omitempty"`
@@ -67,6 +69,10 @@ type Token struct {
 	KitChanges int `json:"kit_changes,omitempty"`
 	// WholeName is set in a revocation that stands for every earlier file of its name, on any server.
 	WholeName bool `json:"whole_name,omitempty"`
+	// WithOthers is set in a revocation that the access log leaves to another file of the same command.
+	WithOthers bool `json:"with_others,omitempty"`
+	// Shown is the token that a browser signed in with, if it did not show the kit. The sign-in has only that token's rights.
+	Shown *Hash `json:"shown,omitempty"`
 	// These two are in the file's name.
 	Hash    Hash `json:"-"`
 	Revoked bool `json:"-"`
@@ -136,8 +142,10 @@ func (s Store) Revoked(hash Hash) bool {
 }
 
 // Check finds the file of a secret's token.
-func (s Store) Check(secret string) (Token, error) {
-	hash := HashOf(secret)
+func (s Store) Check(secret string) (Token, error) { return s.Find(HashOf(secret)) }
+
+// Find is Check by a hash.
+func (s Store) Find(hash Hash) (Token, error) {
 	if s.Revoked(hash) {
 		return Token{}, ErrUnknown
 	}

@@ -15,7 +15,8 @@ import { count, moment, number, some, zoneNote } from "../words.js";
  * @property {string} [detail]
  */
 
-/** @typedef {{entries: Access[], more: boolean, missing: number, unsafe: number, away: string[]}} Answer */
+/** @typedef {{from: string, until: string}} Cut */
+/** @typedef {{entries: Access[], more: boolean, missing: number, unsafe: number, away: string[], cuts: Cut[]}} Answer */
 
 /** @type {Record<string, string>} */
 const actions = {
@@ -35,18 +36,19 @@ const actions = {
 const usuallyUnsafe = 100;
 
 /** @param {Answer} answer */
-function found({ entries, more, missing, unsafe, away }) {
+function found({ entries, more, missing, unsafe, away, cuts }) {
   const rows = entries.map(({ time, who, verified, phone, action, chart, detail }) => [
     moment(time),
     [h("bdi", {}, who || "Unnamed"), !verified && h("span", { class: "quiet" }, " (no PIN)")],
     phone ? h("bdi", {}, phone) : h("span", { class: "quiet" }, "The server"),
-    h("span", { class: action === "overrode_note" && "warn" }, actions[action] ?? action),
+    h("span", { class: action === "overrode_note" && "warn" }, action === "exported" && chart ? "Took this patient's records" : (actions[action] ?? action)),
     h("bdi", {}, chart?.key),
     h("bdi", {}, detail),
   ]);
   return [
     h("h2", { role: "status" }, `${more ? "The newest " : ""}${count(rows.length, "line")} of the log`),
-    missing > 0 && h("p", { class: "problem" }, `Lines that have not come back from the phones: ${number(missing)}.`),
+    missing > 0 && h("p", { class: "problem" }, `Lines that have not come back from the phones: at least ${number(missing)}.`),
+    cuts.map(({ from, until }) => h("p", { class: "quiet" }, `An earlier server's last lines may be lacking, between ${moment(from)} and ${moment(until)}.`)),
     unsafe > usuallyUnsafe &&
       h(
         "p",

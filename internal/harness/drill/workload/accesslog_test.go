@@ -57,7 +57,7 @@ func logBeside(tb testing.TB, params workload.Params) (entries, logBytes, histor
 	const began = 1_800_000_000
 	dice := rand.New(rand.NewPCG(params.Seed, 1))
 	disk := memstore.New()
-	log := auditing.New(disk, nil, []trust.SharedKey{{1}})
+	log := auditing.New(disk, nil, nil, []trust.SharedKey{{1}})
 	history := pages{counters: map[event.PhoneID]uint32{}, counts: map[event.Entity]uint32{}}
 	repeats := make([]access.Repeats, params.Phones)
 	written := make([][]event.Entity, params.Wards)

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"errors"
+	"net/http"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/audit"
+	"lifeboat/internal/service/cases"
+)
+
+// A route is one row of the table of commands. What has no row is refused. All have the same role: whoever can read the
+// server's folder is its operator.
+type route struct {
+	path    string
+	logs    audit.Rule
+	handler http.HandlerFunc
+}
+
+func (h handlers) table() []route {
+	return []route{
+		roleCommand.row(audit.Nothing, h.role),
+		keyCommand.row(audit.Nothing, h.key),
+		unlockCommand.row(audit.Nothing, h.unlock),
+		statusCommand.row(audit.Nothing, h.status),
+		checkpointCommand.row(audit.Nothing, h.checkpoint),
+		coverageCommand.row(audit.Nothing, h.coverage),
+		stampedCommand.row(audit.Nothing, h.stamped),
+		exposureCommand.row(audit.Nothing, h.exposure),
+		wardCommand.row(audit.Changes, h.changeWard),
+		phoneRoleCommand.row(audit.Changes, h.changeRole),
+		carersCommand.row(audit.Nothing, h.carers),
+		accessCommand.row(audit.List, h.access),
+		openNoteCommand.row(audit.Itself, h.openNote),
+		addCarersCommand.row(audit.Changes, h.addCarers),
+		removeCarersCommand.row(audit.Changes, h.removeCarers),
+		inviteCommand.row(audit.Changes, h.invite),
+		revokeCommand.row(audit.Changes, h.revoke),
+		retireCommand.row(audit.Changes, h.retire),
+		revokeServerCommand.row(audit.Changes, h.revokeServer),
+		pollKitCommand.row(audit.Nothing, h.pollKit),
+		issueKitCommand.row(audit.Changes, h.issueKit),
+		finishKitCommand.row(audit.Changes, h.finishKitChange),
+		slipsCommand.row(audit.Nothing, h.slips),
+		cancelSlipCommand.row(audit.Changes, h.cancelSlip),
+		confirmRosterCommand.row(audit.Changes, h.confirmRoster),
+		awaitSafeCommand.row(audit.Nothing, h.awaitSafe),
+		tokensCommand.row(audit.Nothing, h.tokens),
+		shareTokensCommand.row(audit.Changes, h.shareTokens),
+		writeOffCommand.row(audit.Changes, h.writeOff),
+		settingCommand.row(audit.Nothing, h.setting),
+		setCommand.row(audit.Changes, h.set),
+		languageCommand.row(audit.Nothing, h.language),
+		setLanguageCommand.row(audit.Changes, h.setLanguage),
+		rehearseCommand.row(audit.Nothing, h.rehearse),
+		forReviewCommand.row(audit.List, h.forReview),
+		acceptCommand.row(audit.Changes, h.accept),
+		rejectCommand.row(audit.Changes, h.reject),
+		rejectedCommand.row(audit.List, h.rejected),
+		heldActsCommand.row(audit.Nothing, h.heldActs),
+		dismissCommand.row(audit.Changes, h.dismiss),
+		referCommand.row(audit.Itself, h.refer),
+		admitCommand.row(audit.List, h.admit),
+		patientListCommand.row(audit.List, h.importPatients),
+		{reportPath, audit.List, h.report},
+		{missingPath, audit.List, h.missing},
+		{chartPath, audit.Itself, h.chart},
+		{exportPath, audit.Itself, h.export},
+		{importPath, audit.Changes, h.importEvents},
+		{receivePath, audit.Changes, h.receive},
+	}
+}
+
+func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
+	mux := http.NewServeMux()
+	h := handlers{dir, backend, index}
+	for _, row := range h.table() {
+		mux.Handle("POST "+row.path, h.logged(row))
+	}
+	return mux
+}
+
+// logged holds a command to its rule. A mirror or a spare can add nothing to the site's log.
+func (h handlers) logged(row route) http.HandlerFunc {
+	action, logs := row.logs.OnArrival()
+	return func(w http.ResponseWriter, r *http.Request) {
+		if logs && !h.backend.Role().Mirror {
+			err := h.backend.Peek(r.Context(), func(s *server.Server) { s.LogReading(action, event.Entity{}, row.path[1:]) })
+			if err != nil && !errors.Is(err, serverhost.ErrSpare) {
+				http.Error(w, err.Error(), http.StatusConflict)
+				return
+			}
+		}
+		row.handler(w, r)
+	}
+}
