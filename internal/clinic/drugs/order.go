@@ -78,13 +78,14 @@ type Order struct {
 	NotBefore int64 `json:"not_before,omitempty"`
 	// RecentDoses are those of its drug that may still count towards MaxDaily.
 	RecentDoses  []Counted `json:"recent_doses,omitempty"`
-	RunningSince int64     `json:"running_since,omitempty"` // when an infusion was last started; a lapsed one was running as its stay ended
+	RunningSince int64     `json:"running_since,omitempty"` // when an infusion took its present rate; a lapsed one was running as its stay ended
 	RunningRate  string    `json:"running_rate,omitempty"`
 
 	drugKey   string
 	stoppedAt int64
 	lapsedBy  event.ID // the discharge that ended its stay
 	ownDose   int64    // when the last dose under this order was given
+	inherited int64    // the lastCare of the order that it replaced, if any
 	lead      int64    // how far the last of its records is dated after its stamp
 	unstamped int64    // that record's date, if it has no stamp
 

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -21,11 +22,21 @@ func (s *Server) loadAccessLog() {
 
 func (s *Server) tendAccessLog() {
 	busy := func() bool { return s.routineMustWait() || s.rebuilding() }
-	s.accessLog.Tend(s.now.Mono, s.terms.Open(), busy, s.send)
+	for _, job := range s.accessLog.Tend(s.now.Mono, s.terms.Open(), busy, s.send) {
+		start(s, job)
+	}
 	if s.accessLog.BlockIsNews() && !busy() {
 		_ = s.record(roster.Change{Logged: s.accessLog.Announce()}) // the term is open, so it cannot fail
 		s.shareRosterWithAll()
 	}
+}
+
+func (s *Server) onLogGathered(g auditing.Gathered) {
+	s.accessLog.Finish(g, func(c *session, m wire.Message) {
+		if s.sessions[c.Conn] == c && !c.Client.Member.Revoked {
+			s.send(c, m)
+		}
+	})
 }
 
 // Nobody is the caller of what must not be logged as anyone's act.
@@ -71,7 +82,7 @@ func (s *Server) logSlip(slip Slip) {
 func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read(s.roster) }
 
 // RecheckAccessLog takes a reader's word that some entries could not be read.
-func (s *Server) RecheckAccessLog(unreadable event.Spans) { s.accessLog.Recheck(unreadable) }
+func (s *Server) RecheckAccessLog(unreadable event.Spans) { start(s, s.accessLog.Recheck(unreadable)) }
 
 // PhonesAway names the phones that the site expects, and that are not connected.
 func (s *Server) PhonesAway() []string {

@@ -43,15 +43,10 @@ export function caveats(page) {
  * @param {Line} line
  * @param {Page} page
  */
-function byline({ id, time, author, body }, page) {
+function byline({ id, time, author }, page) {
   const given = page.at[id];
   const at = given === undefined ? when(time) : t("history.written_later", { given: when(given), written: when(time) });
-  return dotted(
-    at,
-    typeof body?.by === "string" && body.by,
-    page.without_pin?.includes(id) && t("roles.no_pin"),
-    author,
-  );
+  return dotted(at, page.signed[id], author);
 }
 
 /**
@@ -60,6 +55,7 @@ function byline({ id, time, author, body }, page) {
  */
 function row(line, page) {
   const state = page.states[line.id];
+  const hazard = page.alerts.find(({ id, hazard }) => hazard && id === line.body?.alert);
   const addendum = line.kind === "surgery" && !line.struck && "orders" in page;
   return h(
     "li",
@@ -68,6 +64,7 @@ function row(line, page) {
       "div",
       {},
       h(line.struck ? "s" : "span", {}, line.text),
+      hazard && h("small", {}, hazard.text),
       h("small", {}, byline(line, page)),
       state && stateTag(state),
     ),
