@@ -37,6 +37,9 @@ const changedAdvice = `The kit is changed. The old one signs nobody in and makes
 Every other server is now revoked: start each spare and mirror once with --kit, and prepare each standby again.
 Then look through "lifeboat status" and "lifeboat token --list", and revoke any phone or token that you do not know.`
 
+const unchangedAdvice = `Nothing was changed: %s is the kit in force already, and every copy of it still works.
+If an earlier run of this command was interrupted, that change is finished. To replace this kit, give --new-kit a new file's name.`
+
 func newKitChangeCommand() *cobra.Command {
 	var dir, path string
 	cmd := &cobra.Command{
@@ -63,6 +66,10 @@ func newKitChangeCommand() *cobra.Command {
 			}
 			if within(dir, path) {
 				tell(cmd, "warning: the kit is inside the server's folder, and would be lost with it")
+			}
+			status, err := client.Status(cmd.Context())
+			if err == nil && status.Kit != nil && status.Kit.InForce && status.Kit.Code == k.ChangeCode().String() {
+				return confirmAct(cmd, client, finishKitChange(cmd, client, k), unchangedAdvice, path)
 			}
 			return confirmAct(cmd, client, finishKitChange(cmd, client, k), changedAdvice, path, kit.PrintablePath(path))
 		},

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"crypto/ecdh"
 	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue"
 )
 
@@ -30,12 +28,7 @@ func newPhoneExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var dealer *unlock.Dealer
-			var handoverKeys []*ecdh.PrivateKey
-			if k != nil {
-				dealer, handoverKeys = k.Dealer(), k.Keys().HandoverKeys()
-			}
-			history, err := rescue.Read(sources, dealer, handoverKeys)
+			history, err := rescue.Read(sources, k)
 			if err != nil {
 				return err
 			}
@@ -71,6 +64,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	}
 	if report.Encrypted > 0 {
 		tell(cmd, "the copies on holders' phones are encrypted: name three of the site's phones, or give --kit")
+	}
+	if report.LockedSnapshot {
+		tell(cmd, "these phones' snapshots may have some of what is missing, such as allergies: give the latest kit with --kit, which alone opens them")
 	}
 	if report.MorePhones > 0 {
 		tell(cmd, "older records are spread over the phones in shares, and these phones have too few: add about %d more, whichever they are", report.MorePhones)

@@ -84,7 +84,8 @@ func newReviewActsCommand() *cobra.Command {
 		Use:   "acts --data DIR",
 		Short: "Print the acts that a revoked server recorded unseen, one line of JSON each",
 		Long: "Print the acts that a revoked server recorded unseen, one line of JSON each. Make again those that were the site's own, " +
-			"with their usual commands, and dismiss the rest. Until then none is in force, but a phone that one revokes is shut out.",
+			"with their usual commands, and dismiss the rest. Until then none is in force, but a phone that one revokes is shut out, " +
+			"and what an import lacks is listed.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {

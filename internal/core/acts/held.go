@@ -20,8 +20,10 @@ const (
 type HeldAct struct {
 	ID  event.Position `json:"id"` // its place in the roster
 	Act string         `json:"act"`
-	// ShutOut names a phone that is treated as revoked meanwhile. No other held act is in force.
+	// ShutOut names a phone that is treated as revoked meanwhile.
 	ShutOut string `json:"shut_out,omitempty"`
+	// Counted is set for an import whose gaps are listed meanwhile. No other held act is in force.
+	Counted bool `json:"counted,omitempty"`
 }
 
 // Held is the acts that an operator has yet to make again or dismiss.
@@ -32,14 +34,18 @@ func (d *Desk) Held() []HeldAct {
 		if !shutOut.Held {
 			shutOut = roster.Member{}
 		}
-		held = append(held, HeldAct{ID: act.Record, Act: d.describeVoid(act.Change), ShutOut: shutOut.Label})
+		held = append(held, HeldAct{ID: act.Record, Act: d.describeVoid(act.Change), ShutOut: shutOut.Label, Counted: d.history.Roster.ImportCounts(act)})
 	}
 	return held
 }
 
-// heldActs leaves out a server's word on lost entries, where this one knows of them all.
+// heldActs leaves out a server's word on lost entries, where this one knows of them all, and an import that lacks nothing.
 func (d *Desk) heldActs() []roster.Act {
 	return slices.DeleteFunc(d.history.Roster.HeldActs(), func(act roster.Act) bool {
+		if record := act.Change.Import; record != nil {
+			lacked := record.Expected().Minus(d.history.Ledger.Returned())
+			return len(lacked)+len(d.history.FormerGaps()) == 0 && !d.history.Roster.EndedWithGaps(record.Extent)
+		}
 		return len(act.Change.Reached) > 0 && len(d.history.Unaccounted(act.Change.Reached)) == 0
 	})
 }

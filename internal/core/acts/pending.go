@@ -83,6 +83,8 @@ func (d *Desk) Describe(c roster.Change) string {
 		return fmt.Sprintf("the dismissal of %d acts of a revoked server", c.Dismiss.Len())
 	case c.Founding != nil:
 		return "the confirmation of the roster"
+	case c.Import != nil:
+		return fmt.Sprintf("an import that lacks %d entries of a former site", c.Import.Expected().Minus(d.history.Ledger.Returned()).Len())
 	case len(c.Reached) > 0:
 		return fmt.Sprintf("the finding that %d entries are lost, up to %s", d.history.Unaccounted(c.Reached).Len(), c.Reached[len(c.Reached)-1].Last())
 	}

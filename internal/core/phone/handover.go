@@ -2,6 +2,7 @@ package phone
 
 import (
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/trust"
 )
 
@@ -23,3 +24,10 @@ func (p *Phone) UnreadableWrites() int { return p.outbox.unreadable() }
 
 // Checkpoints is the newest of each server.
 func (p *Phone) Checkpoints() []checkpoint.Issue { return p.checkpoints.Read(p.checkpoints.Names()) }
+
+// SnapshotAndCounts is the parts of the directory that are of use once pages are lost.
+func (p *Phone) SnapshotAndCounts() []directory.Part {
+	held := p.directory.Holding()
+	held.Volumes = nil
+	return p.directory.Read(held)
+}

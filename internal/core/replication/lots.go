@@ -47,7 +47,21 @@ func (t *Receipts) SendLots() {
 		}
 		if len(all) > 0 {
 			t.Owe(c, all, nil)
+			if a := t.authors.Of(c); !c.Client.Member.Role.Reads() {
+				a.lots = append(a.lots, owed.lots)
+			}
 		}
 		return true
+	})
+}
+
+// sendNames follows a receipt to a holder with the ids of its writes, since the runs that name them may be encrypted.
+func (t *Receipts) sendNames(c *clients.Session, due event.Spans) {
+	a := t.authors.Of(c)
+	a.lots = slices.DeleteFunc(a.lots, func(lots stretch.Lots) (done bool) {
+		if named := lots.Among(due); len(named) > 0 {
+			t.replicator.lanes.Add(c, delivery.Prompt, delivery.Ready(&wire.Placed{Lots: named}))
+		}
+		return len(lots.Positions().Intersect(a.owed).Minus(due)) == 0
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -44,9 +45,10 @@ type Receipts struct {
 
 // An author is one session's stamped writes, by how much it has been told of them.
 type author struct {
-	owed      event.Spans // it has had no receipt for these
-	fresh     event.Spans // those of them that were first stamped from its own batches
-	ripe      event.Spans // those of them that have become safe meanwhile
+	owed      event.Spans    // it has had no receipt for these
+	fresh     event.Spans    // those of them that were first stamped from its own batches
+	ripe      event.Spans    // those of them that have become safe meanwhile
+	lots      []stretch.Lots // which writes they are, if it may not read an index
 	owedSince time.Duration
 	retryAt   time.Duration // the receipt could not go, and is not looked at again before then
 	weighedAt time.Duration // when the index that it would need was last worked out
@@ -164,6 +166,7 @@ func (t *Receipts) Send(round Round, largeSite bool) {
 		keepersSuffice := atPeak || calm && r.naming.unnamed.Len() <= ManyUnnamed/2
 		like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || keepersSuffice, Anchored: r.anchoredFromStart()}
 		r.lanes.Add(c, delivery.Prompt, r.receipt(like, t.outlined(c, due, round.Large), earlier))
+		t.sendNames(c, due)
 		t.noteSent(c, due, earlier)
 		return len(a.owed) == 0
 	})

@@ -89,7 +89,7 @@ func (s *Server) openCarried(ask *holders.Ask, answer wire.Message) {
 func (s *Server) keysFor(ids stretch.Ranges) holders.Keys {
 	keys := holders.Keys{Site: s.cfg.Identity.Site, Authors: map[event.PhoneID]trust.Key{}, Handover: s.cfg.HandoverKeys}
 	for _, r := range ids {
-		if member, ok := s.everEnrolled(r.Phone); ok {
+		if member, ok := s.roster.EverEnrolled(r.Phone); ok {
 			keys.Authors[r.Phone] = member.Key
 		}
 	}
@@ -200,11 +200,7 @@ func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool)
 	if len(stamps) > 0 && s.ledger.Holds(stamps[0]) {
 		return holders.Known
 	}
-	// A thief can sign anything with a stolen phone. What it was known to have written before is believed, unless another
-	// stolen phone brings it.
-	author, _ := s.everEnrolled(e.ID.Phone)
-	doubted := author.Revoked && (holder.Revoked || !author.Written.Has(e.ID))
-	if doubted || s.forbidden(e.ID) || len(stamps) > 0 && s.rebuild.filler.Refuted(stamps[0]) {
+	if s.roster.Doubts(e.ID, holder.Phone) || s.forbidden(e.ID) || len(stamps) > 0 && s.rebuild.filler.Refuted(stamps[0]) {
 		if s.rebuild.review.Hold(&e); !s.rebuild.review.Has(e.ID) {
 			return holders.Declined
 		}

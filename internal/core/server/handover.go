@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
@@ -38,16 +39,8 @@ func (s *Server) ReceiveRoster(key trust.Key, pieces []roster.Piece) (roster.Mem
 	return s.sender(key)
 }
 
-// everEnrolled finds an enrolment, even one that a server's revocation has made void.
-func (s *Server) everEnrolled(phone event.PhoneID) (roster.Member, bool) {
-	if member, ok := s.roster.Member(phone); ok {
-		return member, member.Phone == phone
-	}
-	return s.roster.Disowned(phone)
-}
-
 func (s *Server) sender(key trust.Key) (roster.Member, error) {
-	member, ok := s.everEnrolled(roster.IDOf(key))
+	member, ok := s.roster.EverEnrolled(roster.IDOf(key))
 	if !ok || member.Key != key {
 		return member, errors.New("the phone that saved that file is not enrolled at this site")
 	}
@@ -67,6 +60,20 @@ func (s *Server) ReceiveCheckpoints(sender roster.Member, issues []checkpoint.Is
 	}
 	s.checkpoints.Heard(from, names)
 	s.takeCheckpoints(from, issues)
+}
+
+// ReceivePart takes a part of the directory from a phone that is not revoked, if anything is missing. Counts say whose the
+// missing entries are, and a snapshot has some of them.
+func (s *Server) ReceivePart(key trust.Key, part directory.Part) error {
+	sender, err := s.sender(key)
+	if missing, _ := s.history.Missing(); err != nil || sender.Revoked || missing == 0 {
+		return err
+	}
+	from := &client{Member: sender}
+	defer s.directory.offers.Forget(from)
+	s.directory.counter.Take(from, []directory.Part{part})
+	s.onSnapshotCollected(s.directory.gleaner.Take(from, []directory.Part{part})())
+	return nil
 }
 
 // lacked is those of a span's positions whose bodies are not here.

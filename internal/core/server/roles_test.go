@@ -216,3 +216,24 @@ func TestAWriteThatABlankServerTookBeforeItHeardOfARoleIsFlagged(t *testing.T) {
 		t.Errorf("%d events are flagged after the acceptance", len(flagged))
 	}
 }
+
+func TestAHolderLearnsOfAWriteThatWasAcceptedInAnEarlierTerm(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c", "away"})
+	away := phones[3]
+	s.putAway(away)
+	id := s.allergy(away)
+	check(t, s.server.ChangeRole("away", roster.RoleHolder))
+	s.wake(away)
+	s.run(5 * time.Second)
+	s.putAway(away)
+	check(t, s.server.AcceptEvents(s.expectReview(1)))
+	s.run(10 * time.Second)
+	s.replace()
+	s.wake(phones[:3]...)
+	s.run(10 * time.Second)
+	s.wake(away)
+	s.run(10 * time.Second)
+	if s.told[id] != event.Safe {
+		t.Errorf("it is %q", s.told[id])
+	}
+}

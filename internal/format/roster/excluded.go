@@ -50,3 +50,19 @@ func (r *Roster) AllDisowned() []Member {
 		return listed
 	})
 }
+
+// EverEnrolled finds an enrolment, even one that a server's revocation has made void.
+func (r *Roster) EverEnrolled(phone event.PhoneID) (Member, bool) {
+	if member, ok := r.Member(phone); ok {
+		return member, member.Phone == phone
+	}
+	return r.Disowned(phone)
+}
+
+// Doubts reports whether a write with no stamp may be a thief's, who can sign anything with a stolen phone. What that phone
+// was known to have written before is believed, unless a stolen phone brings it.
+func (r *Roster) Doubts(id event.ID, broughtBy event.PhoneID) bool {
+	author, _ := r.EverEnrolled(id.Phone)
+	bringer, _ := r.EverEnrolled(broughtBy)
+	return author.Revoked && (bringer.Revoked || !author.Written.Has(id))
+}

@@ -34,7 +34,7 @@ type LockedWrites struct {
 
 // LockedWrites is those of every import.
 func (r *Roster) LockedWrites() (all []LockedWrites) {
-	for _, record := range r.imports.records {
+	for _, record := range r.allImports().records {
 		if record.Locked != nil {
 			all = append(all, *record.Locked)
 		}
@@ -59,6 +59,42 @@ func (all *imports) add(record Import) {
 	}
 }
 
+// allImports adds the held imports to the valid ones. Nothing else says what their records lack, so they count until they are
+// dismissed. They are folded apart, or a thief could close a valid import's gaps.
+func (r *Roster) allImports() imports {
+	var void imports
+	if slices.ContainsFunc(r.held, func(act Act) bool { return act.Change.Import != nil }) {
+		for _, act := range r.undismissed() {
+			if record := act.Change.Import; r.ImportCounts(act) && (!record.Ended || void.has(record.Extent)) {
+				void.add(*record)
+			}
+		}
+	}
+	if len(void.records) == 0 {
+		return r.imports
+	}
+	return imports{
+		records:  slices.Concat(r.imports.records, void.records),
+		expected: r.imports.expected.Union(void.expected.Minus(r.imports.found)),
+		ended:    slices.Concat(r.imports.ended, void.ended),
+	}
+}
+
+// ImportCounts reports whether a held act is an import that is in force meanwhile.
+func (r *Roster) ImportCounts(held Act) bool {
+	return held.Change.Import != nil && !r.isOutOfKit(held.Record)
+}
+
+// ValidFormerExtent is FormerExtent without the held imports.
+func (r *Roster) ValidFormerExtent() event.Spans { return r.imports.expected }
+
+func (all *imports) has(former event.Spans) bool {
+	return slices.ContainsFunc(all.records, func(record Import) bool { return !record.Ended && record.sharesTermWith(former) })
+}
+
+// Expected is all the former positions that a record names.
+func (record Import) Expected() event.Spans { return record.Extent.Union(record.Inherited) }
+
 func (record Import) sharesTermWith(former event.Spans) bool {
 	return slices.ContainsFunc(record.Extent, func(s event.Span) bool { return len(former.OfTerm(s.Term)) > 0 })
 }
@@ -66,7 +102,7 @@ func (record Import) sharesTermWith(former event.Spans) bool {
 // AfterFormerGaps has, for each former site that was imported with gaps, the position here that follows the last of them.
 // A dose could be missing just before it, so an order with no later dose is not known to be due.
 func (r *Roster) AfterFormerGaps() (positions event.Spans) {
-	for _, record := range r.imports.ended {
+	for _, record := range r.allImports().ended {
 		if record.LastGap.Seq != 0 {
 			positions = positions.Union(event.Spans{record.LastGap.Span()})
 		}
@@ -76,15 +112,15 @@ func (r *Roster) AfterFormerGaps() (positions event.Spans) {
 
 // EndedWithGaps reports whether the last import of the former site that had some positions is among AfterFormerGaps.
 func (r *Roster) EndedWithGaps(former event.Spans) bool {
-	return slices.ContainsFunc(r.imports.ended, func(record Import) bool { return record.LastGap.Seq != 0 && record.sharesTermWith(former) })
+	return slices.ContainsFunc(r.allImports().ended, func(record Import) bool { return record.LastGap.Seq != 0 && record.sharesTermWith(former) })
 }
 
 // FormerExtent is the positions of former sites that the notes on imported entries should account for.
-func (r *Roster) FormerExtent() event.Spans { return r.imports.expected }
+func (r *Roster) FormerExtent() event.Spans { return r.allImports().expected }
 
 // ImportStart returns where the first import of any of some former positions' terms began.
 func (r *Roster) ImportStart(former event.Spans) (start event.Position, imported bool) {
-	for _, record := range r.imports.records {
+	for _, record := range r.allImports().records {
 		if record.sharesTermWith(former) && (!imported || record.Start.Before(start)) {
 			start, imported = record.Start, true
 		}
@@ -94,7 +130,7 @@ func (r *Roster) ImportStart(former event.Spans) (start event.Position, imported
 
 // ImportedWith returns the recorded extent of the former site that had some positions.
 func (r *Roster) ImportedWith(former event.Spans) (extent event.Spans) {
-	for _, record := range r.imports.records {
+	for _, record := range r.allImports().records {
 		if record.sharesTermWith(former) {
 			extent = extent.Union(record.Extent)
 		}

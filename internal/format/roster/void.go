@@ -13,6 +13,8 @@ import (
 //
 //   - The end of a token or of a slip stands, since another is easily made. So does a flag on an ended token's writes.
 //   - The revocation of a phone is held. The phone is shut out meanwhile, but not for good, or a thief could end them all.
+//   - An import is held, and counts meanwhile, since its records may be accepted and nothing else says what they lack. Its
+//     word on their authors stands, and so do its flags.
 //   - Any other act is held, and is not in force. So is its word that entries were lost: a thief must not make gaps, and
 //     nothing else may know of that one.
 //   - What it vouched for, or found forged or salvaged, counts for nothing. A sound server finds that out again.
@@ -40,6 +42,8 @@ func (r *Roster) isVoid(at event.Position) bool {
 // applyVoid folds a void record. It may have any fields at all, so only those that may stand are passed on.
 func (r *Roster) applyVoid(at event.Position, c Change) {
 	switch {
+	case c.Import != nil:
+		r.hold(at, Change{Import: c.Import})
 	case c.RevokeServer != nil:
 		if v := c.RevokeServer; r.isKitsWord(at, v) {
 			r.decisions.apply(at, Change{RevokeServer: v})
@@ -47,11 +51,15 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		}
 	case r.isOutOfKit(at) && c.byOperator():
 		r.hold(at, c)
-	case r.isOutOfKit(at) && len(c.Doubted) > 0:
+	case r.isOutOfKit(at) && len(c.Doubted)+len(c.Flagged)+len(c.Former)+len(c.FormerCopied) > 0:
 	case c.Token != nil && c.Token.Revoked:
 		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut, Stamped: c.Stamped, Bounded: c.Bounded})
-	case len(c.Doubted) > 0:
-		r.decisions.apply(at, Change{Doubted: c.Doubted})
+	case len(c.Doubted)+len(c.Flagged) > 0:
+		r.decisions.apply(at, Change{Doubted: c.Doubted, Flagged: c.Flagged})
+	case len(c.Former) > 0:
+		r.noteFormer(c.Former)
+	case len(c.FormerCopied) > 0:
+		r.formerCopied = slices.Concat(r.formerCopied, c.FormerCopied)
 	case len(c.NoteKeys) > 0: // notes may need them. They go first, since the last key of the site's is the one that encrypts.
 		r.noteKeys = slices.Concat(c.NoteKeys, r.noteKeys)
 	case c.SignIn != nil:
@@ -89,6 +97,8 @@ func (r *Roster) replaceHeld(later Change) {
 		switch c := act.Change; {
 		case c.Revoke != 0:
 			return false
+		case c.Import != nil && later.Import != nil:
+			return !later.Import.Ended && len(c.Import.Expected().Minus(later.Import.Expected())) == 0
 		case c.Set != nil && later.Set != nil:
 			return c.Set.Name == later.Set.Name && !later.Set.Default
 		case c.Assign != nil && later.Assign != nil:
@@ -196,6 +206,8 @@ func (r *Roster) wouldChange(act Act) bool {
 		return !r.founded || len(awaited) > 0
 	case c.Close != nil:
 		return !r.closed
+	case c.Import != nil:
+		return !c.Import.Ended // its end stands or falls with its start
 	case len(c.Reached) > 0:
 		return len(c.Reached.Minus(r.reached)) > 0
 	}

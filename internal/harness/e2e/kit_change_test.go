@@ -316,3 +316,12 @@ func TestASpareThatIsLeftRunningSignsNobodyInWithTheOldKit(t *testing.T) {
 	eventually(t, "the spare takes over", func() bool { return !spare.statusField("role.spare").Bool() })
 	spare.refusesKit(oldKit, "revoked")
 }
+
+func TestNamingTheKitInForceIsNotCalledAChange(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	site.changeKit(server, site.enrol(server, "amal", "bea", "chen")...)
+	if said := run(t, "kit", "change", "--data", server.dir, "--new-kit", site.kit); !strings.HasPrefix(said, "Nothing was changed") {
+		t.Error(said)
+	}
+}

@@ -151,6 +151,9 @@ func (r *receiver) takeRecord(ctx context.Context, record handover.Record) error
 		}
 	}
 	_, err := change(ctx, r.backend, func(s *server.Server) error {
+		if record.Part != nil {
+			return s.ReceivePart(r.file.Phone, *record.Part)
+		}
 		if carried := record.Carried; carried != nil {
 			return s.ReceiveCarried(r.file.Phone, carried.Stretch, carried.HasRival, &r.result.Writes)
 		}

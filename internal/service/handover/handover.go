@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
@@ -30,13 +31,15 @@ func (h Head) message(preamble []byte) []byte {
 	return pack.Encode([]any{preamble, h})
 }
 
-// A Record has one of its fields. Runs come first, then shares, then its own writes and those of others, and the end.
+// A Record has one of its fields. Runs come first, then shares, then its own writes and those of others, then parts of the
+// directory, and the end.
 type Record struct {
-	Run     *run.Run      `cbor:"1,keyasint,omitempty"`
-	Share   *share.Share  `cbor:"2,keyasint,omitempty"`
-	Writes  []event.Event `cbor:"3,keyasint,omitempty"` // of the outbox, oldest first
-	End     *End          `cbor:"4,keyasint,omitempty"`
-	Carried *Carried      `cbor:"5,keyasint,omitempty"`
+	Run     *run.Run        `cbor:"1,keyasint,omitempty"`
+	Share   *share.Share    `cbor:"2,keyasint,omitempty"`
+	Writes  []event.Event   `cbor:"3,keyasint,omitempty"` // of the outbox, oldest first
+	End     *End            `cbor:"4,keyasint,omitempty"`
+	Carried *Carried        `cbor:"5,keyasint,omitempty"`
+	Part    *directory.Part `cbor:"6,keyasint,omitempty"`
 }
 
 // Carried is some writes that the phone holds for another.

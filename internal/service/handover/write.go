@@ -60,6 +60,9 @@ func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
 	unreadable := s.putHistory(p)
 	s.putOutbox(p)
 	unreadable += s.putCarried(p)
+	for _, part := range p.SnapshotAndCounts() {
+		s.put(Record{Part: &part})
+	}
 	s.put(Record{End: &End{Unreadable: unreadable + p.UnreadableWrites()}})
 	return s.err
 }

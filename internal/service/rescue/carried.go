@@ -10,6 +10,12 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// carried is some writes that a phone held for another.
+type carried struct {
+	stretch.Stretch
+	by event.PhoneID
+}
+
 // addCarried adds, as further outboxes, the writes that the phones held for others. It believes them as a server would.
 // It returns the ids of those that could not be unlocked.
 func (p *Pool) addCarried() (locked stretch.Ranges) {
@@ -19,13 +25,13 @@ func (p *Pool) addCarried() (locked stretch.Ranges) {
 	}
 	byBoot := map[event.ID][]event.Event{}
 	for _, s := range p.carried {
-		author, _ := p.roster.Member(s.IDs.Phone)
+		author, enrolled := p.roster.EverEnrolled(s.IDs.Phone)
 		if s.Locked != nil && s.IDs.Valid() && s.IDs.Len() <= stretch.MaxWrites {
 			locked = locked.Union(stretch.Ranges{s.IDs})
 			continue
 		}
 		chain, err := s.Open(p.site, author.Key)
-		if err != nil || author.Line == 0 {
+		if err != nil || !enrolled {
 			p.report.Damage = append(p.report.Damage, fmt.Sprintf("a copy of the writes from %s on is not signed by a phone of the site", s.IDs.At(s.IDs.From)))
 			continue
 		}
@@ -34,7 +40,7 @@ func (p *Pool) addCarried() (locked stretch.Ranges) {
 			switch known, met := digests[e.ID]; {
 			case met && known != digest:
 				p.report.Aside = append(p.report.Aside, e.ID)
-			case p.keepOut(e, author.Revoked && !author.Written.Has(e.ID)):
+			case p.keepOut(e, p.roster.Doubts(e.ID, s.by)):
 			case !met:
 				digests[e.ID] = digest
 				byBoot[e.ID.OfBoot()] = append(byBoot[e.ID.OfBoot()], e)

@@ -11,8 +11,8 @@ import (
 )
 
 // sortOutExcluded does with the runs that a server's revocation excludes what a server would. It returns the entries
-// that the revocation allows, and those that are for review.
-func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry) {
+// that the revocation allows, those that are for review, and the writes that are only named.
+func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry, named []event.ID) {
 	void := p.roster.Void()
 	for _, r := range p.excluded {
 		entries, err := r.Open()
@@ -24,6 +24,9 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry) {
 			_, inTime := p.roster.Sealer(r.Seal.Signer(), e.Position.Span())
 			switch {
 			case e.Body == nil:
+				if !p.roster.Salvaged().Has(e.Position) && void.Has(e.Position) {
+					named = append(named, e.ID)
+				}
 			case inTime && !void.Has(e.Position) && !disavowed.Has(e.Position):
 				valid = append(valid, e)
 			default:
@@ -31,7 +34,7 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry) {
 			}
 		}
 	}
-	return eachOnce(valid), eachOnce(doubtful)
+	return eachOnce(valid), eachOnce(doubtful), named
 }
 
 func eachOnce(entries []event.Entry) []event.Entry {
@@ -49,10 +52,10 @@ func notIn(l *ledger.Ledger, entries []event.Entry) []event.Entry {
 	})
 }
 
-// listedForReview is the writes that the roster names as held or void and nobody has given up, but for some that are at hand.
-func (p *Pool) listedForReview(atHand []event.Entry) stretch.Ranges {
+// listedForReview adds to some writes those that the roster names as held or void. It leaves out any that are given up or at hand.
+func (p *Pool) listedForReview(ids []event.ID, atHand []event.Entry) stretch.Ranges {
 	var listed, have stretch.Ranges
-	ids := slices.Collect(maps.Keys(p.roster.Reviewed()))
+	ids = slices.AppendSeq(ids, maps.Keys(p.roster.Reviewed()))
 	for _, trace := range p.roster.Traces() {
 		if len(trace.Positions.Minus(p.roster.WrittenOff())) > 0 {
 			ids = append(ids, trace.Events...)
@@ -65,4 +68,14 @@ func (p *Pool) listedForReview(atHand []event.Entry) stretch.Ranges {
 		have.Add(atHand[i].ID)
 	}
 	return listed.Minus(have)
+}
+
+// withoutRejected sets aside those of some entries that an operator has found false.
+func (p *Pool) withoutRejected(entries []event.Entry) []event.Entry {
+	return slices.DeleteFunc(entries, func(e event.Entry) bool {
+		if p.roster.Rejected(e.ID) && !slices.Contains(p.report.Aside, e.ID) {
+			p.report.Aside = append(p.report.Aside, e.ID)
+		}
+		return p.roster.Rejected(e.ID)
+	})
 }

@@ -20,7 +20,7 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 func recordExtent(s *server.Server, survey Survey) error {
 	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked}
 	_, recorded := s.Roster().ImportStart(record.Extent)
-	isNews := len(record.Extent.Union(record.Inherited).Minus(s.Roster().FormerExtent())) > 0
+	isNews := len(record.Expected().Minus(s.Roster().ValidFormerExtent())) > 0
 	// What 0.6.0 imported has no notes, so it would all seem to be missing.
 	if !isNews || !recorded && isOfAnImportedSite(s, survey) {
 		return nil

@@ -39,8 +39,7 @@ func (h *History) WriteLines(w io.Writer) error {
 	}
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
-		untrusted := len(author.AfterItsRight(event.Spans{e.Position.Span()})) > 0
-		if (untrusted || h.roster.Flagged()[e.ID] || e.ID.Phone == 0 && h.roster.Doubted().Has(e.Position)) && !h.roster.Reviewed()[e.ID] {
+		if _, flagged := slices.BinarySearchFunc(h.intruded, e.ID, event.ID.Compare); flagged {
 			author.Name += report.AfterRevocation
 		}
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)

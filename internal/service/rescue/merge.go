@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
@@ -25,6 +27,7 @@ type History struct {
 	roster   *roster.Roster
 	noteKeys []roster.NoteKey // set only if the kit or several phones consent to opening restricted notes
 	review   []event.Entry
+	intruded []event.ID // in order: they are in the history, and await review there
 	unsent   event.Term // of the writes that no server stamped
 }
 
@@ -39,9 +42,10 @@ func (p *Pool) Merge() (*History, error) {
 	coded := p.decodeShares()
 	p.applyRoster()
 	locked := p.addCarried()
-	l := ledger.Open(p.runStore, memstore.NewFileCache(), ledger.Options{})
+	site := history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
+	l := site.Ledger
 	p.absorb(l)
-	valid, doubtful := p.sortOutExcluded()
+	valid, doubtful, named := p.sortOutExcluded()
 	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
 		return nil, err
 	}
@@ -49,11 +53,18 @@ func (p *Pool) Merge() (*History, error) {
 	if err := p.fillHoles(l, waiting); err != nil {
 		return nil, err
 	}
-	stamped := l.Known().Union(coded).Union(p.encrypted).Union(p.roster.Reached()).Union(p.roster.WrittenOff()).FromStart()
+	unread := coded.Union(p.encrypted)
+	p.extend(site, unread, doubtful)
+	if err := p.glean(site); err != nil {
+		return nil, err
+	}
+	stamped := site.Stamped().Union(site.Unaccounted(unread))
 	p.report.Missing = stamped.Minus(l.Held(stamped))
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0
 	}
+	doubtful = p.withoutRejected(doubtful)
+	intruded := review.OpenQueue(site, memstore.New()).Intruded()
 	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
 	for _, e := range waiting {
@@ -62,7 +73,7 @@ func (p *Pool) Merge() (*History, error) {
 			p.report.Unstamped++
 		}
 	}
-	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent}
+	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded}
 	if len(p.HolderKeys) > 0 || p.roster.Phones() == 1 {
 		h.noteKeys = p.roster.NoteKeys()
 	}
@@ -74,8 +85,24 @@ func (p *Pool) Merge() (*History, error) {
 	}
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
-	h.Unreviewed = notHeld(l, p.listedForReview(h.review)).Minus(h.Locked)
+	h.Unreviewed = notHeld(l, p.listedForReview(named, h.review)).Minus(h.Locked)
 	return h, nil
+}
+
+// extend tells a history all that these phones would tell a server of what has been stamped.
+func (p *Pool) extend(site *history.History, unread event.Spans, forReview []event.Entry) {
+	site.Extend(site.Ledger.Known().Union(unread))
+	for _, r := range p.excluded {
+		site.ExtendOnClaim(event.Spans{r.Seal.Span()})
+	}
+	for _, issue := range p.checkpoints {
+		if issue.Genuine(p.site, p.roster) {
+			site.ExtendOnWordOf(issue.Checkpoint.Name.Term, issue.Checkpoint.Covers)
+		}
+	}
+	for i := range forReview {
+		site.NoteInHand(forReview[i].Position.Span())
+	}
 }
 
 // unsentTerm is made up, for the writes that no server stamped. A real term has a random part.

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -22,19 +24,23 @@ import (
 type Pool struct {
 	// HolderKeys are tried on the runs that holders keep.
 	HolderKeys []run.Key
+	// DirectoryKeys open the phones' snapshots. Only the kit gives them.
+	DirectoryKeys directory.Keys
 
-	site      trust.Key
-	roster    *roster.Roster
-	runStore  *runstore.Store
-	runs      map[runstore.Mark]run.Run // verified, and not yet in the run store
-	shares    []owned
-	excluded  []run.Run
-	encrypted event.Spans // the positions of the runs that could not be decrypted
-	outboxes  [][]event.Event
-	carried   []stretch.Stretch
-	forReview []event.Event          // that no server stamped
-	read      map[event.PhoneID]bool // by line
-	report    Report
+	site        trust.Key
+	roster      *roster.Roster
+	runStore    *runstore.Store
+	runs        map[runstore.Mark]run.Run // verified, and not yet in the run store
+	shares      []owned
+	excluded    []run.Run
+	encrypted   event.Spans // the positions of the runs that could not be decrypted
+	outboxes    [][]event.Event
+	carried     []carried
+	checkpoints []checkpoint.Issue
+	sections    []directory.Part       // of snapshots
+	forReview   []event.Event          // that no server stamped
+	read        map[event.PhoneID]bool // by line
+	report      Report
 }
 
 // A Report says what a rescue has, and what it lacks.
@@ -45,10 +51,12 @@ type Report struct {
 	Missing   event.Spans // known to have been stamped, and on none of these phones
 	// Locked names the writes of absent phones that these carry, and that could not be unlocked.
 	Locked stretch.Ranges
-	// Unreviewed names the writes that the roster lists for review, and that none of these phones has.
+	// Unreviewed names the writes that are listed for review or that a revoked server stamped, and that none of these phones has.
 	Unreviewed stretch.Ranges
 	// Encrypted counts the runs on holders' phones that could not be decrypted.
 	Encrypted int
+	// LockedSnapshot is set if something is missing, and a phone has a snapshot that was not opened.
+	LockedSnapshot bool
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
@@ -93,7 +101,11 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		p.report.Damage = append(p.report.Damage, b.Self.Name+": "+line)
 	}
 	p.outboxes = append(p.outboxes, b.Outbox)
-	p.carried = append(p.carried, b.Carried...)
+	for _, s := range b.Carried {
+		p.carried = append(p.carried, carried{Stretch: s, by: b.Self.Phone})
+	}
+	p.checkpoints = append(p.checkpoints, b.Checkpoints...)
+	p.addSections(b.Directory)
 	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = true
 	return nil
@@ -111,7 +123,7 @@ func (p *Pool) applyRoster() {
 		}
 	}
 	for i, outbox := range p.outboxes {
-		p.outboxes[i] = slices.DeleteFunc(outbox, func(e event.Event) bool { return p.keepOut(e, p.roster.Author(e.ID.Phone).Revoked) })
+		p.outboxes[i] = slices.DeleteFunc(outbox, func(e event.Event) bool { return p.keepOut(e, p.roster.Doubts(e.ID, e.ID.Phone)) })
 	}
 	for _, m := range p.roster.Members() {
 		if !p.read[m.Line] && !m.Revoked && !m.WrittenOff {

@@ -12,15 +12,25 @@ import (
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue/bundle"
 	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store"
 )
 
-// Read merges one or more phones, each given as its folder or as its rescue file. The kit's dealer may be nil.
-// Its handover keys open what holders locked under 0.7.0 or earlier.
-func Read(paths []string, kit *unlock.Dealer, handoverKeys []*ecdh.PrivateKey) (*History, error) {
-	consent := gatherConsent(paths, kit)
+// Read merges one or more phones, each given as its folder or as its rescue file. The kit may be nil.
+func Read(paths []string, k *kit.Kit) (*History, error) {
+	var pool Pool
+	var dealer *unlock.Dealer
+	var handoverKeys []*ecdh.PrivateKey // they open what holders locked under 0.7.0 or earlier
+	if k != nil {
+		keys := k.Keys()
+		dealer, handoverKeys = k.Dealer(), keys.HandoverKeys()
+		for _, of := range append(keys.Earlier(), keys) {
+			pool.DirectoryKeys = append(pool.DirectoryKeys, of.DirectoryKey())
+		}
+	}
+	consent := gatherConsent(paths, dealer)
 	openers := append(consent.rescueKeys(), handoverKeys...)
-	pool := Pool{HolderKeys: consent.holderKeys()}
+	pool.HolderKeys = consent.holderKeys()
 	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
 	for _, path := range paths {
 		b, err := readPhone(path, consent)

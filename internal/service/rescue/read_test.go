@@ -29,7 +29,7 @@ func TestWritesAreReadAfterTheStoreHasClearedAwayADamagedIdentity(t *testing.T) 
 	}
 	must(t, errors.Join(err, st.Sync(), st.Close()))
 
-	history, err := Read([]string{dir}, nil, nil)
+	history, err := Read([]string{dir}, nil)
 	must(t, err)
 	if history.Events != 1 {
 		t.Errorf("%d writes were rescued, not 1", history.Events)

@@ -31,9 +31,9 @@ const cells = (held) => [
 ];
 
 /** @param {HeldAct} held */
-const actRow = ({ id, act, shut_out: shutOut }) => [
+const actRow = ({ id, act, shut_out: shutOut, counted }) => [
   act,
-  shutOut ? `${shutOut} is shut out` : "Not in force",
+  shutOut ? `${shutOut} is shut out` : counted ? "Its gaps are listed" : "Not in force",
   [
     shutOut && careful("Revoke", `Revoke ${shutOut} for good?`, () => call("POST", "revocations", { phone: shutOut })),
     careful("Dismiss", `Dismiss ${act}?`, () => call("POST", "dismissals", { ids: [id] })),

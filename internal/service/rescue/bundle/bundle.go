@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
@@ -17,8 +19,10 @@ import (
 )
 
 const (
-	magic = "lifeboat phone bundle 3\n"
-	// A file of version 2 has no carried writes, and one of version 1 no shares either.
+	magic = "lifeboat phone bundle 4\n"
+	// A file of version 3 has no checkpoints and no directory. One of version 2 has no carried writes either, and one of
+	// version 1 no shares.
+	thirdMagic  = "lifeboat phone bundle 3\n"
 	secondMagic = "lifeboat phone bundle 2\n"
 	firstMagic  = "lifeboat phone bundle 1\n"
 )
@@ -42,10 +46,22 @@ type Bundle struct {
 	Carried []stretch.Stretch `cbor:"-"`
 	// Kit is the one that is in force on it.
 	Kit trust.Lineage `cbor:"-"`
+	// Checkpoints say how much history there was.
+	Checkpoints []checkpoint.Issue `cbor:"-"`
+	// Directory has its snapshot, which only the kit opens.
+	Directory []directory.Part `cbor:"-"`
 }
 
 // contents is what a file holds.
 type contents struct {
+	_           struct{} `cbor:",toarray"`
+	Writes      writes
+	Checkpoints []checkpoint.Issue
+	Directory   []directory.Part
+}
+
+// writes is all that a file of version 3 holds.
+type writes struct {
 	_       struct{} `cbor:",toarray"`
 	History history
 	Carried []stretch.Stretch
@@ -63,6 +79,7 @@ type history struct {
 func Of(p *phone.Phone) Bundle {
 	status := p.Status()
 	b := Bundle{Site: status.Site, Self: status.Self, Roster: p.Roster().Beyond(nil), Damage: status.Damage, Kit: p.Roster().Kit()}
+	b.Checkpoints, b.Directory = p.Checkpoints(), p.SnapshotAndCounts()
 	for _, it := range slices.Concat(p.RunStore().Items(), p.RunStore().Withheld()) {
 		if r, err := p.RunStore().Read(it); err == nil {
 			b.Runs = append(b.Runs, r)
@@ -99,7 +116,8 @@ func Of(p *phone.Phone) Bundle {
 
 // Marshal returns what a rescue file locks: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
-	body := pack.Encode(contents{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried, Kit: b.Kit})
+	w := writes{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried, Kit: b.Kit}
+	body := pack.Encode(contents{Writes: w, Checkpoints: b.Checkpoints, Directory: b.Directory})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
@@ -108,12 +126,13 @@ func (b Bundle) Marshal() []byte {
 func Parse(file []byte) (Bundle, error) {
 	const sumSize = len(event.Hash{})
 	var c contents
-	for start, into := range map[string]any{magic: &c, secondMagic: &c.History, firstMagic: &c.History.Bundle} {
+	w := &c.Writes
+	for start, into := range map[string]any{magic: &c, thirdMagic: w, secondMagic: &w.History, firstMagic: &w.History.Bundle} {
 		rest, ok := bytes.CutPrefix(file, []byte(start))
 		if ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil {
-			b := c.History.Bundle
-			b.Shares, b.Carried = c.History.Shares, c.Carried
-			b.Kit = c.Kit
+			b := w.History.Bundle
+			b.Shares, b.Carried, b.Kit = w.History.Shares, w.Carried, w.Kit
+			b.Checkpoints, b.Directory = c.Checkpoints, c.Directory
 			return b, nil
 		}
 	}
