@@ -114,13 +114,14 @@ func (h *holder) assemble(name parcelName, part wire.Part, now time.Duration) []
 }
 
 // hold checks a parcel and stores it. It returns the proof of that for its author, or nil if the parcel is declined.
+// The author's role does not matter: a server holds for review what that forbids.
 func (m *Mesh) hold(parcel []byte) (proof []byte) {
 	var packed stretch.Stretch
 	if pack.Decode(parcel, &packed) != nil {
 		return nil
 	}
 	author, trusted := m.member(packed.IDs.Phone)
-	if !trusted || !author.Role.Writes() || author.Phone == m.self.Phone {
+	if !trusted || author.Phone == m.self.Phone {
 		return nil
 	}
 	chain, err := packed.Open(m.cfg.Site, author.Key)

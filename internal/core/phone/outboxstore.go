@@ -184,6 +184,8 @@ func (p *Phone) readWrite(w *pending) (_ event.Event, ok bool) {
 	if errors.Is(err, store.ErrUnreadable) {
 		o.suspended = append(o.suspended, w)
 		p.reportSoon()
+	} else {
+		p.out.Damaged = append(p.out.Damaged, w.id)
 	}
 	p.noteDamage(fmt.Sprintf("the write %s of the outbox cannot be sent: %v", w.id, err))
 	return e, false

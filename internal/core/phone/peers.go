@@ -92,7 +92,14 @@ func (p *Phone) reportListening() {
 // meshed is the phone as its mesh sees it.
 type meshed struct{ p *Phone }
 
-func (m meshed) Outbox() (all, large stretch.Ranges) { return m.p.outbox.ids, m.p.outbox.largeIDs }
+// Outbox has the writes that are held for review too, since the server that holds them may be gone.
+func (m meshed) Outbox() (all, large stretch.Ranges) {
+	all, large = m.p.outbox.ids, m.p.outbox.largeIDs
+	if held, largeHeld := m.p.heldIDs(); len(held) > 0 {
+		return all.Union(held), large.Union(largeHeld)
+	}
+	return all, large
+}
 
 func (m meshed) OwnWrite(id event.ID) (event.Event, bool) {
 	return m.p.outbox.eventOf(id)

@@ -68,6 +68,8 @@ type Output struct {
 	Peers   mesh.Output
 	Notices []Notice
 	Charts  []Chart
+	// Damaged names the writes that have left the outbox because the disk has damaged them.
+	Damaged []event.ID
 	// Warnings are for the log: what the phone could not read, and copies that it had to give up.
 	Warnings []string
 	// Hangup, if set, is why the host must close the link and call Disconnected.

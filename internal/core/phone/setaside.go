@@ -3,6 +3,8 @@ package phone
 import (
 	"slices"
 
+	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -38,6 +40,19 @@ func (p *Phone) verdictOn(w *pending) Verdict {
 }
 
 func (w *pending) wentToReview() bool { return w.reason == wire.ErrHeldForReview.Error() }
+
+// heldIDs names the writes that await review, and those of them that travel apart between phones.
+func (p *Phone) heldIDs() (all, large stretch.Ranges) {
+	for _, w := range p.outbox.writes.refused() {
+		if p.verdictOn(w) != Held {
+			continue
+		}
+		if all.Add(w.id); w.bodySize >= mesh.LargeBody {
+			large.Add(w.id)
+		}
+	}
+	return all, large
+}
 
 // offerAgain puts back in line those of the writes that went to review which pass a test.
 func (o *outbox) offerAgain(test func(event.ID) bool) {

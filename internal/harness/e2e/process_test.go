@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -17,7 +18,10 @@ import (
 // patience bounds every wait. It is no speed target: it only turns a hang into a failure.
 const patience = time.Minute
 
-var binary string
+var (
+	binary  string
+	program = flag.String("program", "", "test this `file`, such as an earlier release, in place of a new build")
+)
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "lifeboat-e2e")
@@ -26,7 +30,9 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "lifeboat.exe")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "lifeboat/cmd/lifeboat").CombinedOutput(); err != nil {
+	if flag.Parse(); *program != "" {
+		binary = *program
+	} else if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "lifeboat/cmd/lifeboat").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
 	// A server on loopback that is killed leaves its address in a temporary file.

@@ -48,3 +48,29 @@ func TestHoldersKeepAndCarryRecordsThatTheyCanNeitherReadNorWrite(t *testing.T) 
 	holders[0].stop()
 	run(t, "verify", "--data", site.path("driver"))
 }
+
+func TestAWriteThatIsHeldForReviewOutlivesItsServerAndItsPhone(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"reader", "holder"} {
+		site, first, phones := team(t, "amal", "bea", "chen", "dara")
+		first.stop()
+		stopAll(phones)
+		site.writeAlone("amal", allergyTo("penicillin"))
+		first = site.serve("first", first.address(), "--kit", site.kit)
+		for _, p := range phones[1:] {
+			site.runPhone(p.name).awaitLog("msg=connected")
+		}
+		run(t, "role", "--data", first.dir, "amal", role)
+		amal := site.runPhone("amal")
+		amal.awaitLog("was set aside")
+		first.destroy()
+		eventually(t, "other phones have it", func() bool {
+			records, _, _ := try("phone", "export", "--partial", site.path("bea"), site.path("chen"), site.path("dara"))
+			return strings.Contains(records, "penicillin")
+		})
+		site.destroyPhone(amal)
+		second := site.blank("second", first.address())
+		eventually(t, "it is held again", func() bool { return strings.Contains(run(t, "review", "list", "--data", second.dir), "penicillin") })
+		second.await("caught-up", 4)
+	}
+}

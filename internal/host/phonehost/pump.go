@@ -101,7 +101,7 @@ func (h *Host) carryOut(ctx context.Context, s step) {
 		}
 	}
 	h.servePeers(ctx, s.Peers)
-	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || s.Peers.Posts || s.Hangup != nil) {
+	if h.cfg.Report != nil && (len(s.Notices)+len(s.Charts)+len(s.Damaged) > 0 || s.Peers.Posts || s.Hangup != nil) {
 		h.cfg.Report(s.Output)
 	}
 	h.reportQuiet(s)

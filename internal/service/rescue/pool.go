@@ -37,9 +37,9 @@ type Pool struct {
 	outboxes    [][]event.Event
 	carried     []carried
 	checkpoints []checkpoint.Issue
-	sections    []directory.Part       // of snapshots
-	forReview   []event.Event          // that no server stamped
-	read        map[event.PhoneID]bool // by line
+	sections    []directory.Part                // of snapshots
+	forReview   []event.Event                   // that no server stamped
+	read        map[event.PhoneID]trust.Lineage // by line: the kit in force on it
 	report      Report
 }
 
@@ -57,6 +57,8 @@ type Report struct {
 	Encrypted int
 	// LockedSnapshot is set if something is missing, and a phone has a snapshot that was not opened.
 	LockedSnapshot bool
+	// Lagging names the phones that missed a change of kit. They have no share in the keys of what holders have kept since.
+	Lagging []string
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
@@ -71,7 +73,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		p.site = b.Site
 		p.roster = roster.Load(st, b.Site)
 		p.runStore = runstore.Open(st)
-		p.read = map[event.PhoneID]bool{}
+		p.read = map[event.PhoneID]trust.Lineage{}
 		p.runs = map[runstore.Mark]run.Run{}
 	}
 	if b.Site != p.site {
@@ -107,7 +109,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	p.checkpoints = append(p.checkpoints, b.Checkpoints...)
 	p.addSections(b.Directory)
 	p.report.Aside = append(p.report.Aside, b.Aside...)
-	p.read[b.Self.Line] = true
+	p.read[b.Self.Line] = b.Kit
 	return nil
 }
 
@@ -126,8 +128,11 @@ func (p *Pool) applyRoster() {
 		p.outboxes[i] = slices.DeleteFunc(outbox, func(e event.Event) bool { return p.keepOut(e, p.roster.Doubts(e.ID, e.ID.Phone)) })
 	}
 	for _, m := range p.roster.Members() {
-		if !p.read[m.Line] && !m.Revoked && !m.WrittenOff {
+		switch itsKit, read := p.read[m.Line]; {
+		case !read && !m.Revoked && !m.WrittenOff:
 			p.report.Unread = append(p.report.Unread, m.Name)
+		case read && itsKit != p.roster.Kit():
+			p.report.Lagging = append(p.report.Lagging, m.Name)
 		}
 	}
 }

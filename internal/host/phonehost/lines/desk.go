@@ -99,6 +99,7 @@ func (d *Desk) Report(output phone.Output) {
 			delete(d.lines, n.ID)
 		}
 	}
+	d.reportDamaged(output.Damaged)
 	if earlier[event.Stamped]+earlier[event.Safe] > 0 {
 		d.log.Info("writes from an earlier run", "stamped", earlier[event.Stamped], "safe", earlier[event.Safe])
 	}

@@ -1,0 +1,149 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// acts are the steps of each thing that an operator may do to a scene.
+var acts = map[string][]func(*scene){
+	"nothing": nil,
+	"restart": {(*scene).restart},
+	"revoke the server": {
+		(*scene).revokeStolen,
+		(*scene).nightReturns,
+		command("retire", "--wait", "5s", "nia"),
+		(*scene).acceptAll,
+	},
+	"revoke phones": {command("revoke", "phone", "reader"), command("revoke", "phone", "nia"), command("revoke", "phone", "amal")},
+	"write off":     {command("write-off", "phone", "noor"), (*scene).nightReturns},
+	"change the kit": {
+		func(s *scene) { s.newKit, s.kitCode = s.beginKitChange(s.server, "new kit") },
+		(*scene).agreeToKit,
+		(*scene).prepareStandbyAgain,
+		(*scene).nightReturns,
+	},
+	"change roles": {command("role", "bea", "holder"), command("role", "driver", "carer"), command("role", "reader", "holder")},
+	"retire":       {command("retire", "amal"), (*scene).dismissHeld, command("retire", "--wait", "5s", "reader")},
+	"accept":       {(*scene).acceptAll, command("retire", "--wait", "5s", "reader")},
+	"import":       {(*scene).importRecord, (*scene).revokeStolen},
+	"close":        {(*scene).closeMission, (*scene).nightReturns},
+}
+
+// command is a step that is one of the operator's commands.
+func command(args ...string) func(*scene) {
+	return func(s *scene) { s.operate(args...) }
+}
+
+func (s *scene) operate(args ...string) {
+	s.runOrCut(slices.Concat(args, []string{"--data", s.server.dir})...)
+}
+
+func (s *scene) runOrCut(args ...string) {
+	if s.cutAfter == 0 {
+		run(s.t, args...)
+		return
+	}
+	defer start(s.t, args...).kill()
+	s.isCut()
+}
+
+// isCut kills the server at the drawn moment, if this is the step that is cut.
+func (s *scene) isCut() bool {
+	if s.cutAfter > 0 {
+		time.Sleep(s.cutAfter)
+		s.server.kill()
+	}
+	return s.cutAfter > 0
+}
+
+func (s *scene) restart() {
+	s.server.kill()
+	s.server = s.serve("second", s.server.address(), "--copy", s.path("stick"))
+	if !s.isCut() {
+		s.server.await("caught-up", 1)
+	}
+}
+
+func (s *scene) revokeStolen() { s.operate("revoke", "server", "--kit", s.kit, s.stolenKey) }
+
+func (s *scene) nightReturns() {
+	s.switchOnPhones(nightPhones...)
+	if !s.isCut() {
+		eventually(s.t, "the server has the night's records", func() bool {
+			text := s.server.everything()
+			return strings.Contains(text, savedAtNight) && strings.Contains(text, copiedOnly)
+		})
+	}
+}
+
+func (s *scene) heldIDs() (ids []string) {
+	for _, held := range decodeLines[exported](s.t, run(s.t, "review", "list", "--data", s.server.dir)) {
+		ids = append(ids, held.ID)
+	}
+	return ids
+}
+
+func (s *scene) acceptAll() { s.operate(append([]string{"review", "accept"}, s.heldIDs()...)...) }
+
+// dismissHeld tries what a leaver does about a write that keeps her phone from retiring.
+func (s *scene) dismissHeld() {
+	s.switchOff("reader")
+	tried := s.runPhone("reader", "--dismiss", s.heldIDs()[0])
+	eventually(s.t, "the phone has run or refused", func() bool {
+		log := tried.stderr.String()
+		return strings.Contains(log, "msg=connected") || strings.Contains(log, "lifeboat: ")
+	})
+	tried.kill()
+	s.switchOnPhones("reader")
+	if !s.isCut() {
+		s.phones["reader"].awaitLog("msg=connected")
+	}
+}
+
+// agreeToKit is cut once the new kit has been written.
+func (s *scene) agreeToKit() {
+	defer s.newKit.kill()
+	s.standby = ""
+	s.agree(s.kitCode, s.phones["amal"], s.phones["bea"], s.phones["chen"])
+	eventually(s.t, "the new kit is written", func() bool {
+		_, err := os.Stat(s.path("new kit"))
+		return err == nil
+	})
+	if !s.isCut() {
+		eventually(s.t, "the kit is changed", func() bool { return strings.Contains(s.newKit.stdout.String(), "The kit is changed") })
+	}
+}
+
+func (s *scene) prepareStandbyAgain() {
+	s.runOrCut("standby", "--data", s.path("new standby"), "--kit", s.path("new kit"), "--url", "https://"+lastingAddress(s.t))
+	if s.cutAfter == 0 {
+		s.standby = "new standby"
+	}
+}
+
+func (s *scene) importRecord() {
+	line := strings.Replace(allergyTo(imported), `"P-1"`, `"Q-1","id":"00000007-000000000001-1","position":"1.c66939bd:1"`, 1)
+	if s.operate("import", s.save("records.jsonl", line+"\n")); s.cutAfter == 0 {
+		s.added = append(s.added, imported)
+	}
+}
+
+func (s *scene) closeMission() {
+	kit, err := os.ReadFile(s.kit)
+	check(s.t, err)
+	secret := s.server.signIn(s.kit)
+	s.archived = run(s.t, "export", "--data", s.server.dir, "--format", "archive")
+	if status, answer := s.server.ask(secret, "archive-checks", s.archived); status != http.StatusOK {
+		s.t.Fatal(answer)
+	}
+	if status, answer := s.server.postJSON("/closing", secret, map[string]string{"kit": string(kit)}); status >= http.StatusBadRequest {
+		s.t.Fatal(answer)
+	}
+	if !s.isCut() {
+		s.phones["bea"].awaitLog("has erased itself")
+	}
+}
