@@ -1,6 +1,7 @@
 package app
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -29,8 +30,8 @@ type Page struct {
 	Earlier  int                      `json:"earlier"`  // how many records are left out
 	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes, and of colleagues' that have no stamp
 	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
-	// WithoutPIN is the records whose writer gave no PIN, at a site that lists its carers.
-	WithoutPIN []event.ID `json:"without_pin,omitempty"`
+	// Signed has each record's signature.
+	Signed map[event.ID]phrase.Phrase `json:"signed"`
 }
 
 // A Chart is a patient's screen. Its orders are the current ones.
@@ -39,6 +40,8 @@ type Chart struct {
 	Page
 	Photos []Photo      `json:"photos"`
 	Tasks  []tasks.Task `json:"tasks"`
+	// TakenOut is the packs and tourniquets that have been removed in this stay. An operation's note still says that it left them in.
+	TakenOut []Dated `json:"taken_out,omitempty"`
 	// Received is the referral that the patient came with.
 	Received *referral.Received `json:"received,omitempty"`
 	// RepeatMin is the interval that was given with the last vital signs, in minutes.
@@ -77,13 +80,17 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Doubt(a.doubtOfDoses(p.Chains)); page.Complete && p.AwaitsPhone() {
 		page.Lacks, page.Complete = phrase.Say("lacks.someUnheard"), false
 	}
+	if page.Complete && received != nil && !received.Complete {
+		page.Lacks = phrase.Say("lacks.referral")
+	}
 	p.Orders = slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.Current(a.siteNow()) })
 	p.Doses = nil
 	p.Transfusions = nil
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
-	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.Every.Minutes()}
+	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: cmp.Or(p.Open.CheckEvery, p.Open.Every).Minutes()}
+	chart.TakenOut = a.dated(tasks.Removals(p.LastStay.Records)...)
 	if engine := a.host.Status(); !serving(engine) {
 		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard
 	}
@@ -118,6 +125,7 @@ func (a *App) handover() []Chart {
 // page judges a whole timeline, and then cuts it to its last lines.
 func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines int) Page {
 	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
+	page.Signed = map[event.ID]phrase.Phrase{}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline)
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
@@ -126,9 +134,7 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines in
 	maps.Copy(page.States, labels.unsaved)
 	for _, r := range *timeline {
 		page.noteTime(r)
-		if r.Entry != nil && r.Entry.Fields.WrittenWhile(event.WithoutPIN) {
-			page.WithoutPIN = append(page.WithoutPIN, r.ID)
-		}
+		page.Signed[r.ID] = r.Signature()
 		state := labels.unsaved[r.ID]
 		switch {
 		case state != "":

@@ -15,6 +15,9 @@ type Match struct {
 	Key  string `json:"key"`
 	Name string `json:"name"`
 	Ward string `json:"ward"`
+	// Left says that they are no longer in care. Discharged says how, if this phone has that record.
+	Left       bool   `json:"left,omitempty"`
+	Discharged string `json:"discharged,omitempty"`
 }
 
 func matchOf(card chartcache.Card) Match {
@@ -28,6 +31,8 @@ type Found struct {
 	More    int           `json:"more"`  // how many others match
 	Exact   bool          `json:"exact"` // the text is the first match's wristband
 	Units   []Bag         `json:"units"` // if the text is a donation number
+	// Twin is a second wristband that looks the same as the first match's, in another alphabet.
+	Twin string `json:"twin,omitempty"`
 }
 
 // find looks for patients by wristband, name or alias, and for blood by its donation number.
@@ -37,18 +42,20 @@ func (a *App) find(text string) Found {
 	isWristband := func(cards []chartcache.Card, key string) bool {
 		return len(cards) > 0 && record.KeyOf(cards[0].Entity.Key) == record.KeyOf(key)
 	}
-	exact := isWristband(cards, text)
+	exact, twinKey := isWristband(cards, text), ""
 	for _, twin := range words.Lookalikes(text) {
-		if others := a.files().Find(twin); !exact && isWristband(others, twin) {
+		switch others := a.files().Find(twin); {
+		case !isWristband(others, twin):
+		case exact:
+			cards = slices.Insert(cards, 1, others[0])
+			twinKey = others[0].Entity.Key
+		default:
 			cards, exact = others, true
 		}
 	}
-	found := Found{Matches: []Match{}, More: max(len(cards)-most, 0)}
+	found := Found{Matches: []Match{}, Twin: twinKey, More: max(len(cards)-most, 0)}
 	for _, card := range cards[:len(cards)-found.More] {
-		if a.files().HasLeft(card.Entity) {
-			card.Ward = ""
-		}
-		found.Matches = append(found.Matches, matchOf(card))
+		found.Matches = append(found.Matches, a.withOutcome(card))
 	}
 	found.Exact = exact
 	found.Units, _ = a.donation(text) // most text is no donation number
@@ -61,4 +68,18 @@ func (a *App) find(text string) Found {
 		}
 	}
 	return found
+}
+
+// withOutcome gives a card's match, with what the phone knows of how the patient's stay ended.
+func (a *App) withOutcome(card chartcache.Card) Match {
+	match := matchOf(card)
+	if a.files().HasLeft(card.Entity) {
+		match.Ward, match.Left = "", true
+	} else if card.Ward == "" {
+		who, _ := a.site().Find(match.Key) // reading the chart cache cannot fail
+		if !who.InCare() {
+			match.Left, match.Discharged = who.Discharged != "" || card.Placed.Seq != 0 && a.files().Finished(card.Entity), who.Discharged
+		}
+	}
+	return match
 }

@@ -6,7 +6,7 @@ import { listStanding } from "../lacks.js";
 import { printAfresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
-import { alertText, dotted, nameOf, standingAlerts, vitalsText, wardName } from "../words.js";
+import { alertText, decidedHazards, dotted, nameOf, standingAlerts, vitalsText, wardName, when } from "../words.js";
 import { orderLines } from "./drugs.js";
 import { flagLine } from "./flag.js";
 import { taskLines } from "./tasks.js";
@@ -40,6 +40,7 @@ function row(chart, ward) {
       flagLine(chart),
       line(chart.complaint),
       surgeries.map((note) => line(note.text)),
+      chart.taken_out?.map(({ text, at }) => line(dotted(text, when(at)))),
       line(vitalsText(chart)),
     ),
     h(
@@ -52,6 +53,7 @@ function row(chart, ward) {
       {},
       chart.tasks.filter((task) => task.record).map((task) => h("p", {}, taskLines(task))),
       alerts.map((alert) => line(alertText(alert))),
+      decidedHazards(chart.alerts).map(line),
       !chart.complete && h("small", { class: "caution" }, chart.lacks),
     ),
   );
@@ -69,18 +71,16 @@ export function handoverScreen({ ward, name }) {
     const columns = ["patient", "condition", "drugs", "to_check"].map((name) =>
       h("th", { scope: "col" }, t(`paper.column_${name}`)),
     );
+    const title = dotted(wardName(ward) || t("board.all_wards"), t("board.patients", { n: charts.length }), made, name);
+    const onEachPage = h("tr", { class: "running-head" }, h("td", { colspan: columns.length }, title));
     const rows = charts.map((chart) => row(chart, ward));
     return [
       button(t("paper.print"), printAfresh, "primary wide"),
-      h(
-        "h2",
-        {},
-        dotted(wardName(ward) || t("board.all_wards"), t("board.patients", { n: charts.length }), made, name),
-      ),
+      h("h2", {}, title),
       notice,
       charts.length === 0
         ? nothing(t("board.nobody"))
-        : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, rows)),
+        : h("table", {}, h("thead", {}, onEachPage, h("tr", {}, columns)), h("tbody", {}, rows)),
     ];
   };
   return { title: t("paper.handover"), live: true, restMs: 10_000, draw };

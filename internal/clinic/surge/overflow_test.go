@@ -8,7 +8,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/surge"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestAPatientInABedOfAWardWithNoPhoneWaitsForNone(t *testing.T) {
@@ -24,5 +23,7 @@ func TestAPatientInABedOfAWardWithNoPhoneWaitsForNone(t *testing.T) {
 	if free := o.Wards[0].Free; !slices.Equal(free, []string{"2", "3"}) {
 		t.Fatalf("the free beds are %v", free)
 	}
-	knownbug.Expect(t, "X19", len(o.Waiting) == 0, "the patient has bed 1, and is waiting for a bed")
+	if len(o.Waiting) != 0 {
+		t.Error("the patient has bed 1, and is waiting for a bed")
+	}
 }
