@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -13,18 +12,20 @@ func TestTheWriterIsToldOfALineThatTheDiskHasDamaged(t *testing.T) {
 	site, first := newSite(t)
 	amal := site.enrol(first, "amal")[0]
 	first.stop()
-	amal.input(allergyTo("penicillin"))
-	for range 3 { // these push it out of memory
+	for range 4 { // the first is pushed out of memory
 		amal.input(fmt.Sprintf(`{"type":"patient","key":"P-1","kind":"note","body":{"text":%q}}`, strings.Repeat("x", 1<<20)))
 	}
 	awaitAll("local", amal)
+	spoiled := false
 	eachFile(t, site.path("amal"), func(path string, data []byte) {
-		if bytes.Contains(data, []byte("penicillin")) {
-			check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("penicillin"), []byte("pen1cillin")), 0o600))
+		if !spoiled && len(data) > 1<<20 {
+			data[1<<19] ^= 1
+			check(t, os.WriteFile(path, data, 0o600))
+			spoiled = true
 		}
 	})
 	site.serve("first", first.address())
-	eventually(t, "the others are stamped", func() bool { return len(amal.told("stamped")) == 3 })
+	eventually(t, "the last is stamped", func() bool { return amal.told("stamped")[4].ID != "" })
 	if told := amal.told("damaged"); len(told) != 1 || told[1].Reason == "" {
 		t.Errorf("the damaged lines are %+v", told)
 	}
