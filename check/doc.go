@@ -61,7 +61,8 @@
 //     earlier stamp, and is at its first wherever that has survived. Every history is in position order, and in each phone's
 //     own order. An event follows those that it names, and all that was on its phone's disk at the last crash.
 //   - Promise 4. Nothing hidden: A history or chart that is `whole` has every write that was local 250 ms before its `as_of`;
-//     an exception for a phone excuses only that phone's unsafe writes. A row of the board that says `whole` has as many
+//     an exception for a phone excuses only that phone's unsafe writes, and one with a count only so many. One whose wording
+//     is not in judge/except.go fails the run. A row of the board that says `whole` has as many
 //     records. A position below one that is shown is shown too, or is listed as missing and rightly described. Plain reads of
 //     an incomplete history fail, but for charts that say they are early. Absent phones stay named, even one that has only
 //     just joined, or that waits for its upgrade.

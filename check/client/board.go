@@ -24,7 +24,7 @@ func (a *API) ReadBoard(ctx context.Context) error {
 		return err
 	}
 	view := record.View{Source: record.Board, Of: a.URL, State: board.Standing.State, AsOf: board.Standing.AsOf.UnixMilli()}
-	noteExceptions(&view, board.Standing.Except)
+	view.Exceptions = board.Standing.Except
 	for _, p := range board.Patients {
 		if st := p.Standing; st.Missing == 0 && !st.MayLack {
 			view.Rows = append(view.Rows, record.Row{Entity: Patient(p.Key).String(), State: st.State, Records: p.Records})

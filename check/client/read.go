@@ -104,7 +104,7 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 		Source: record.Chart, Of: a.URL, Entity: entity.String(), Plain: plain, Fingerprint: chart.Fingerprint,
 		State: chart.Standing.State, AsOf: chart.Standing.AsOf.UnixMilli(),
 	}
-	noteExceptions(&view, chart.Standing.Except)
+	view.Exceptions = chart.Standing.Except
 	switch {
 	case !chart.Partial:
 		view.Fold = digest(chart.Patient)
@@ -164,7 +164,7 @@ func (a *API) readHistory(ctx context.Context, view *record.View) error {
 			view.State = word
 		}
 	}
-	noteExceptions(view, strings.Split(standing, "; except ")[1:])
+	view.Exceptions = strings.Split(standing, "; except ")[1:]
 	view.Lines, err = parseExport(reply.Body)
 	if err != nil {
 		a.add(record.Record{Probe: &record.Probe{Promise: 1, Claim: "an export can be read", Failure: err.Error()}})

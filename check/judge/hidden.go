@@ -24,17 +24,17 @@ func judgeStandings(h *history, v *Verdict) {
 		if s.Plain {
 			v.hold(plainIsFull, settled || s.Early != "", "%v", s)
 		}
-		if s.Source == record.Chart && !s.Except {
-			v.hold(noGapsShown, !settled || len(s.Holes) == 0, "%v", s)
+		if s.Source == record.Chart {
+			v.hold(noGapsShown, !settled || len(s.Holes) <= int(s.excuses.writes), "%v", s)
 		}
 		lines := s.byID()
-		if s.State == record.Whole && !s.Except {
+		if s.State == record.Whole {
 			judgeWhole(h, v, s, lines)
 		}
-		if settled && !s.Except || s.Listed && s.State == record.Gaps {
+		if settled || s.Listed && s.State == record.Gaps {
 			judgeGaps(h, v, gapsListed, s, lines)
 		}
-		if s.Early == record.Unlimited && !s.Except {
+		if s.Early == record.Unlimited && !s.excuses.heldBack {
 			judgeGaps(h, v, earlyIsFull, s, lines)
 		}
 		judgeHoles(h, v, s)
@@ -49,7 +49,7 @@ func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	}
 	for _, w := range h.about(s) {
 		if h.owes(s, w) {
-			v.hold(wholeAsOf, lines[w.id()] != nil, "%v is not in %v, as of %d", w, &s, s.AsOf)
+			v.hold(wholeAsOf, lines[w.id()] != nil || s.excuses.writes.spend(), "%v is not in %v, as of %d", w, &s, s.AsOf)
 		}
 	}
 }
@@ -58,7 +58,7 @@ func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 // those that were not yet safe.
 func (h *history) owes(s view, w *write) bool {
 	at := h.promisedAt(w)
-	if h.cloned[w.who] || slices.Contains(s.Excepted, w.Author) {
+	if h.cloned[w.who] || s.excuses.anyPhone || slices.Contains(s.excuses.phones, w.Author) {
 		at = w.reached(record.Safe)
 	}
 	return at != 0 && at < s.AsOf-clockSlack
@@ -70,7 +70,7 @@ func judgeGaps(h *history, v *Verdict, claim Claim, s view, lines map[string]*re
 	for _, w := range h.about(s) {
 		for _, p := range w.positions {
 			if p.Seq < highest[p.Term] {
-				v.hold(claim, lines[w.id()] != nil || s.lists(p), "%v is hidden in %v", w, &s)
+				v.hold(claim, lines[w.id()] != nil || s.lists(p) || s.excuses.writes.spend(), "%v is hidden in %v", w, &s)
 			}
 		}
 	}

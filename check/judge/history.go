@@ -49,6 +49,7 @@ type view struct {
 	term uint64 // the last in which its server was heard to be stamping
 	// mending is set in the rebuild that follows the corruption of a disk.
 	mending bool
+	excuses excuses
 }
 
 // credits reports whether the view gives a write under its author's name. A clone's name starts with its original's.
@@ -124,7 +125,7 @@ func gather(records []record.Record, v *Verdict) *history {
 		case r.Term != nil:
 			terms[r.Term.Server] = r.Term.Term
 		case r.View != nil:
-			h.views = append(h.views, view{r.View, r.At, terms[r.View.Of], mending && r.View.State == record.Rebuilding})
+			h.views = append(h.views, view{r.View, r.At, terms[r.View.Of], mending && r.View.State == record.Rebuilding, readExceptions(r.View, v)})
 			v.Counts[fmt.Sprintf("views: %s %s", r.View.Source, r.View.State)]++
 		case r.Probe != nil:
 			v.hold(Claim{r.Probe.Promise, r.Probe.Claim}, r.Probe.Failure == "", "%s", r.Probe.Failure)

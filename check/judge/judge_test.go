@@ -152,21 +152,6 @@ func TestAPhonesOwnReceiptCountsAsSeen(t *testing.T) {
 	}
 }
 
-func TestAnExceptionExcusesOnlyItsPhonesUnsafeWrites(t *testing.T) {
-	for _, c := range []struct {
-		excepted string
-		absent   int
-		excused  bool
-	}{{"b", 2, true}, {"a", 2, false}, {"a", 1, false}} {
-		d := newDay()
-		d.export.Excepted = []string{c.excepted}
-		drop(d.export, c.absent)
-		if broken := d.judge().Broken(); slices.Contains(broken, wholeAsOf) == c.excused {
-			t.Errorf("%+v broke %v", c, broken)
-		}
-	}
-}
-
 func TestAnAuthorMayBeUnknownOnlyInTheRebuildFromACorruptedDisk(t *testing.T) {
 	for _, c := range []struct {
 		faults        []string

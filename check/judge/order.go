@@ -59,7 +59,7 @@ func inPlace(w *write, p record.Position) bool {
 func judgeFirstStamps(h *history, v *Verdict) {
 	twice := slices.DeleteFunc(slices.Clone(h.writes), func(w *write) bool { return len(w.positions) < 2 })
 	for _, s := range h.from(record.Export, record.Chart) {
-		if !s.settled() || s.Except {
+		if !s.settled() || s.excuses.writes > 0 {
 			continue
 		}
 		lines, highest := s.byID(), s.highest()

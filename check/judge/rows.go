@@ -10,7 +10,7 @@ var rowIsWhole = Claim{4, "a row of the board that says whole has as many record
 // An earlier release's boards are not judged, since 0.5.0 breaks this claim in a rebuild.
 func judgeRows(h *history, v *Verdict) {
 	for _, s := range h.from(record.Board) {
-		if s.at < h.upgraded || s.Except || s.AsOf > s.at+clockSlack {
+		if s.at < h.upgraded || s.AsOf > s.at+clockSlack {
 			continue
 		}
 		for _, row := range s.Rows {
@@ -23,7 +23,7 @@ func judgeRows(h *history, v *Verdict) {
 					owed++
 				}
 			}
-			v.hold(rowIsWhole, row.Records >= owed, "%s has %d records of %d in %v", row.Entity, row.Records, owed, &s)
+			v.hold(rowIsWhole, row.Records+int(s.excuses.writes) >= owed, "%s has %d records of %d in %v", row.Entity, row.Records, owed, &s)
 		}
 	}
 }

@@ -41,13 +41,12 @@ type View struct {
 	Final  bool   `json:"final,omitempty"`  // taken when every fault was over and every phone was back
 
 	State       string `json:"state,omitempty"`
-	AsOf        int64  `json:"as_of,omitempty"`  // Unix milliseconds, on the server's clock
-	Except      bool   `json:"except,omitempty"` // there is an exception that may excuse any write
-	Early       string `json:"early,omitempty"`  // Unlimited or Limited, if a chart says that it is early
+	AsOf        int64  `json:"as_of,omitempty"` // Unix milliseconds, on the server's clock
+	Early       string `json:"early,omitempty"` // Unlimited or Limited, if a chart says that it is early
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Fold        string `json:"fold,omitempty"` // a digest of a complete chart's clinical state
 
-	Excepted []string `json:"excepted,omitempty"` // the phones that other exceptions name
+	Exceptions []string `json:"exceptions,omitempty"` // in the server's words
 
 	Absent  []string `json:"absent,omitempty"`  // the phones that a trial left out
 	Unheard []string `json:"unheard,omitempty"` // the phones that its server said it had not heard
