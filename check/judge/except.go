@@ -14,8 +14,8 @@ var exceptionKnown = Claim{4, "every exception is one whose meaning this check k
 var (
 	// The named phone's writes that were not yet safe.
 	onePhone = anyOf(
-		`phone (\S+?)(?: \(former \w+\))?, (?:revoked|written off|whose place a copy or a backup of it has taken|enrolled by a revoked server)$`,
-		`any writes that phone (\S+?)(?: \(former \w+\))? cannot read from its disk;`,
+		`phone (\S+?)(?: \((?:former|copy) \w+\))*, (?:revoked|written off|whose place a copy or a backup of it has taken|enrolled by a revoked server)$`,
+		`any writes that phone (\S+?)(?: \((?:former|copy) \w+\))* cannot read from its disk;`,
 	)
 	// Any phone's writes that were not yet safe.
 	anyPhone = anyOf(

@@ -13,6 +13,7 @@ func TestAnExceptionExcusesOnlyWhatItSays(t *testing.T) {
 	}{
 		{"phone b, written off", []int{2}, true},
 		{"phone b (former 1f), revoked", []int{2}, true},
+		{"phone b (copy ce42), whose place a copy or a backup of it has taken", []int{2}, true},
 		{"phone a, written off", []int{2}, false},
 		{"phone a, written off", []int{1}, false},
 		{"any writes that phone b cannot read from its disk; restart it, and see its log", []int{2}, true},
