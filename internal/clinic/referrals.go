@@ -54,10 +54,29 @@ func describeLetter(r *record.Record) phrase.Phrase {
 func (p person) raiseReferred(in *record.Inbox, list *drugs.List) {
 	changedBySender(in, p.History)
 	usedMeanwhile(in, p.History)
+	sendersHazards(in, p.History)
 	ordersEndedBySender(in, p.History, list, withdrawnBySender(in, p.History))
 	for _, cover := range p.stays.Last().Records.Covers() {
 		if record.InFuture(cover.Made(), cover.Written()) && p.stays.Last().Discharge == nil {
 			in.Raise(record.AlertClock, ClockAhead(cover.Made()-cover.Written()), record.History{cover}, Describe)
+		}
+	}
+}
+
+// sendersHazards raises the hazards of another site's transfusions that it had not decided about.
+func sendersHazards(in *record.Inbox, h record.History) {
+	kinds := map[string][]string{} // by transfusion
+	for _, cover := range h.NewestCovers() {
+		for _, hazard := range record.Tail(cover.Get("hazards").Array(), record.LeastReach) {
+			origin := hazard.Get("origin").Str
+			kinds[origin] = append(kinds[origin], hazard.Get("kind").Str)
+		}
+	}
+	for _, r := range h.Of(record.KindReferred) {
+		for _, kind := range []string{record.AlertMismatch, record.AlertUnfit, record.AlertUnreceived, record.AlertUnit} {
+			if len(kinds) > 0 && slices.Contains(kinds[r.Origin()], kind) {
+				in.RaiseHazard(kind, phrase.Label("blood.hazard", kind), record.History{r}, Describe)
+			}
 		}
 	}
 }

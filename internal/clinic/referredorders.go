@@ -21,17 +21,16 @@ type sendersWord struct {
 	byOrder     map[string]*record.Record // the last ending of each
 	byCourse    map[string]*record.Record
 	withdrawals map[string]*record.Record
-	endings     []ending       // of the orders that were written elsewhere
+	endings     []ending
 	offers      []record.Offer // of the newest files
 }
 
 // ordersEndedBySender raises the orders that are open here, though a later referral has stopped, declined or changed them.
 func ordersEndedBySender(in *record.Inbox, h record.History, list *drugs.List, withdrawals map[string]*record.Record) {
-	copies := h.Of(record.KindReferred)
-	if len(copies) == 0 {
+	if len(h.Of(record.KindReferred)) == 0 {
 		return
 	}
-	word := readSendersWord(copies)
+	word := readSendersWord(h)
 	word.list, word.withdrawals, word.offers = list, withdrawals, record.Offers(h.NewestCovers()...)
 	orders := map[event.ID]drugs.Order{}
 	for _, o := range list.Orders() {
@@ -44,15 +43,15 @@ func ordersEndedBySender(in *record.Inbox, h record.History, list *drugs.List, w
 	}
 }
 
-func readSendersWord(copies record.History) sendersWord {
+func readSendersWord(h record.History) sendersWord {
 	word := sendersWord{byOrder: map[string]*record.Record{}, byCourse: map[string]*record.Record{}}
 	orders := map[string]*record.Record{}
-	for _, r := range copies {
-		if r.Field("kind") == record.KindOrder {
-			orders[r.Identity()] = r.Referred()
+	for _, r := range h.Of(record.KindOrder, record.KindReferred) {
+		if order := cmp.Or(r.Referred(), r); order.Kind == record.KindOrder {
+			orders[r.Identity()] = order
 		}
 	}
-	for _, r := range copies {
+	for _, r := range h.Of(record.KindReferred) {
 		if ended := r.Field(record.FieldEnds); ended != "" {
 			word.byOrder[ended], word.byCourse[r.Field(record.FieldCourse)] = r, r
 			if order := orders[record.Original(ended)]; order != nil && !order.Stops() {
@@ -71,20 +70,20 @@ func (w sendersWord) against(o drugs.Order, r *record.Record) *record.Record {
 	if stop := cmp.Or(w.byCourse[o.Course()], w.withdrawals[r.Field(record.FieldCourse)]); stop != nil && !r.GoesBy(stop) {
 		return stop
 	}
-	var offeredBy *record.Record
+	var offered record.Offer
 	for _, offer := range w.offers {
-		if offer.Course != o.Course() || offer.PassedOn() {
+		if offer.Course != o.Course() {
 			continue
 		}
 		// The course's first order is the oldest word on it, and changes nothing.
 		later := offer.Origin != offer.Course && offer.Origin != r.Field("continues") && !r.GoesBy(offer.Cover)
-		if offeredBy = offer.Cover; later && !drugs.SameOrder(o.Prescription, drugs.ReadOrder(offer.Order)) {
+		if offered = offer; later && !drugs.SameOrder(o.Prescription, drugs.ReadOrder(offer.Order)) {
 			return offer.Cover
 		}
 	}
 	// Staff at either site may have typed the order again, which ties it to no course.
 	for _, e := range slices.Backward(record.Tail(w.endings, record.LeastReach)) {
-		goesOn := offeredBy != nil && e.Before(offeredBy)
+		goesOn := offered.Cover != nil && e.Before(offered.Cover) && (!offered.PassedOn() || !drugs.SameOrder(e.order, o.Prescription))
 		if !goesOn && e.order.Shape == o.Shape && w.list.SameDrug(e.order.Drug, o.Drug) && !r.GoesBy(e.Record) {
 			return e.Record
 		}

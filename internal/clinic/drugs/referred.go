@@ -1,6 +1,7 @@
 package drugs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,12 +17,13 @@ func (o Order) Course() string { return o.course }
 
 // readCourses ties each order to its course. One that names another drug than its offer did begins its own.
 func (l *List) readCourses() {
-	offered, delays := map[string]*name{}, map[string]map[string]bool{}
+	offered, delays, lastSent := map[string]*name{}, map[string]map[string]bool{}, map[string]string{}
 	for _, offer := range record.Offers(l.chart.History.Covers()...) {
 		offered[offer.Origin] = l.table.drug(DrugOf(offer.Order))
 		if delays[offer.Course] == nil {
 			delays[offer.Course] = map[string]bool{}
 		}
+		lastSent[offer.Course] = cmp.Or(offer.Last, lastSent[offer.Course])
 		maps.Copy(delays[offer.Course], offer.Delays)
 	}
 	latest := map[string]*order{}
@@ -30,7 +32,8 @@ func (l *List) readCourses() {
 		if drug := offered[o.record.Field("continues")]; drug != nil && drug.listed && o.name.listed && drug.key != o.drugKey {
 			o.course = o.ID.String()
 		}
-		o.delays, o.earlier, latest[o.course] = delays[o.course], latest[o.course], o
+		o.delays, o.lastSent = delays[o.course], lastSent[o.course]
+		o.earlier, latest[o.course] = latest[o.course], o
 	}
 }
 
@@ -50,13 +53,25 @@ func (l *List) continuing(d *dose) *order {
 	return nil
 }
 
-// inheritDoses gives each order the last doses that its course had here, before the patient left.
+// inheritDoses gives each order the last doses that its course had here, before the patient left. It also gets the one that
+// was its last at the sender, which may be under another order here if either site typed the order again.
 func (l *List) inheritDoses() {
 	for _, o := range l.orders {
+		own := len(o.doses)
 		if o.earlier != nil && o.earlier.Stopped {
 			o.doses = append(o.doses, record.Tail(o.earlier.doses, record.LeastReach)...)
+		}
+		if o.continues() && o.lastSent != "" {
+			near := record.Tail(l.doses, record.Reach(len(l.orders)))
+			if i := slices.IndexFunc(near, func(d *dose) bool { return d.record.Identity() == o.lastSent }); i >= 0 && !slices.Contains(o.doses, near[i]) {
+				adopted := *near[i]
+				adopted.Rate = cmp.Or(adopted.Rate, o.Rate)
+				o.doses = append(o.doses, &adopted)
+			}
+		}
+		if len(o.doses) > own {
 			slices.SortFunc(o.doses, byGiving)
-			o.Completed = o.Completed || o.Shape == Once && o.earlier.Completed
+			o.Completed = o.Shape == Once && slices.ContainsFunc(o.doses, func(d *dose) bool { return d.Given })
 		}
 	}
 }
@@ -88,6 +103,14 @@ func (l *List) Delays(id event.ID) map[*record.Record]bool {
 		}
 	}
 	return delays
+}
+
+// LastUnder gives the Identity of an order's last dose, given or withheld, or nothing.
+func (l *List) LastUnder(id event.ID) string {
+	if o := l.byID[id]; len(o.doses) > 0 {
+		return o.lastKnown().Last().Identity()
+	}
+	return ""
 }
 
 // MayHideDoseAt reports whether the order could by some time have had a dose that the chart does not show under it.

@@ -13,6 +13,7 @@ type Offer struct {
 	Order  *Record // a draft
 	Origin string
 	Course string
+	Last   string          // the Identity of its last dose, given or withheld
 	Delays map[string]bool // whether it waited after each of its drug's last doses, by their Identity
 }
 
@@ -27,7 +28,7 @@ func Offers(covers ...*Record) (offers []Offer) {
 			for dose, waited := range line.Get("delays").Map() {
 				delays[dose] = waited.Bool()
 			}
-			offers = append(offers, Offer{cover, Draft(KindOrder, []byte(line.Get("body").Raw)), origin, cmp.Or(line.Get("course").Str, origin), delays})
+			offers = append(offers, Offer{cover, Draft(KindOrder, []byte(line.Get("body").Raw)), origin, cmp.Or(line.Get("course").Str, origin), line.Get("last").Str, delays})
 		}
 	}
 	return offers

@@ -108,3 +108,15 @@ func TestWhatStaffStruckInALaterStayIsNotBroughtBack(t *testing.T) {
 		r.b.expect("alerts at the other site", r.b.alerts("P"), "[referral]")
 	}
 }
+
+func TestAnUndecidedHazardOfBloodIsRaisedAtEachSiteUntilOneDecides(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "GWB-1", "blood_receive", `{"group":"A+","product":"red_cells","expires":"2999-01-01"}`)
+	r.write(r.a, "P GWB-1", "transfusion", `{"volume_ml":300}`)
+	r.b.expect("alerts while the unit seems to suit him", r.b.alerts(r.send(r.a, "P", r.b)), "[]")
+	r.write(r.a, "P", "register", `{"blood_group":"O+"}`)
+	r.b.expect("alerts after a later file", r.b.alerts(r.send(r.a, "P", r.b)), "[referral mismatch]")
+	r.c.expect("alerts at a third site", r.c.alerts(r.send(r.b, "P", r.c)), "[mismatch]")
+	r.write(r.b, "P", "acknowledge", `{"alert":%q,"by":"Amina","decision":"no reaction"}`, r.b.chart("P").Alerts[1].ID)
+	r.c.expect("alerts there after a decision", r.c.alerts(r.send(r.b, "P", r.c)), "[]")
+}

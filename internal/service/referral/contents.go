@@ -47,6 +47,14 @@ type Cover struct {
 	Lacks       []string `json:"lacks,omitempty"`
 	// Orders were open at the sender. They are offered to the receiver's staff, who decide whether to continue each.
 	Orders []Line `json:"orders,omitempty"`
+	// Hazards are those of transfusions that nobody has decided about.
+	Hazards []Hazard `json:"hazards,omitempty"`
+}
+
+// A Hazard gives the kind of an alert, and the Origin of the transfusion that it is about.
+type Hazard struct {
+	Origin string `json:"origin"`
+	Kind   string `json:"kind"`
 }
 
 // Contents is all that a file holds.
@@ -87,6 +95,8 @@ type Line struct {
 	Ends string `json:"ends,omitempty"`
 	// Course is the Origin of the first order of those that an order, a dose or a stop belongs with.
 	Course string `json:"course,omitempty"`
+	// Last is the Origin of an order's last dose, given or withheld.
+	Last string `json:"last,omitempty"`
 	// Delays says whether an order waited after each of its drug's last doses, by their Origins.
 	Delays map[string]bool `json:"delays,omitempty"`
 	// Saw has the Origins of the last registrations, triages or doses that the author of one had seen.

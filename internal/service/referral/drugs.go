@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// addDoses restates the doses, given or withheld, that the next ones depend on: each drug's last, all those of the last day,
+// addDoses restates the doses, given or withheld, that the next ones depend on: each drug's and each course's last, all those of the last day,
 // and those that say how each offered order stands. It follows addOrders.
 func (g *gatherer) addDoses() {
 	doses := g.drugs.Doses()
@@ -48,9 +48,11 @@ func (g *gatherer) addDoses() {
 		if lastOf[course] == d.ID {
 			d.At = max(d.At, now.RunningSince) // one that resumes an infusion may give the time of its first start
 		}
-		offered := slices.ContainsFunc(g.Cover.Orders, func(l Line) bool { return l.Course == g.id.abroad(course) })
-		telling := offered && (lastOf[course] == d.ID || d.At == now.RunningSince || halted)
-		waits := func(order Line) bool { return order.Delays[g.id.abroad(r.Identity())] }
+		telling := course != "" && (lastOf[course] == d.ID || d.At == now.RunningSince || halted)
+		waits := func(order Line) bool {
+			name := g.id.abroad(r.Identity())
+			return order.Delays[name] || order.Last == name
+		}
 		if r == nil || !recent && !telling && !needed[d.ID] && !slices.ContainsFunc(g.Cover.Orders, waits) {
 			continue
 		}
@@ -102,6 +104,7 @@ func (g *gatherer) addOrders() {
 		}
 		line := g.line(g.own[o.ID])
 		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), map[string]bool{}
+		line.Last = g.id.abroad(g.drugs.LastUnder(o.ID))
 		for dose, waited := range g.drugs.Delays(o.ID) {
 			line.Delays[g.id.abroad(dose.Identity())] = waited
 		}
@@ -124,7 +127,8 @@ func (g *gatherer) passOnOffers() {
 		}
 		if g.own[offer.Cover.ID] != nil && offer.ending == nil && !g.hasEnded(offered) && !slices.ContainsFunc(g.patient.LastStay.Records.Of(record.KindOrder), replaces) {
 			g.Cover.Orders = append(g.Cover.Orders, Line{
-				Origin: offer.Origin, Kind: record.KindOrder, Course: g.id.abroad(offer.Course), Delays: renamed(offer.Delays, g.id.abroad),
+				Origin: offer.Origin, Kind: record.KindOrder, Course: g.id.abroad(offer.Course),
+				Last: g.id.abroad(offer.Last), Delays: renamed(offer.Delays, g.id.abroad),
 				Body: withField(offer.Order.Body, record.FieldOriginSite, cmp.Or(offer.Order.Field(record.FieldOriginSite), offer.Cover.Field("from"))),
 			})
 		}

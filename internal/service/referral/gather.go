@@ -60,6 +60,7 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 		}
 	}
 	g.addRefusals()
+	g.addHazards()
 	slices.Sort(g.Cover.Lacks)
 	g.Cover.Lacks = slices.Compact(g.Cover.Lacks)
 	return g.Contents, nil

@@ -24,3 +24,14 @@ func (g *gatherer) withHazards(transfusion *record.Record) json.RawMessage {
 	}
 	return withField(transfusion.Body, record.FieldHazards, hazards)
 }
+
+// addHazards names those that await a decision. The cover has them, since one can be found after its transfusion has been sent.
+func (g *gatherer) addHazards() {
+	for _, r := range g.ofKind(record.KindTransfusion) {
+		for _, alert := range g.patient.Alerts {
+			if alert.Hazard && alert.Decision == nil && g.own[r.ID] != nil && slices.Contains(alert.Events, r.ID) {
+				g.Cover.Hazards = append(g.Cover.Hazards, Hazard{g.id.abroad(r.Identity()), alert.Kind})
+			}
+		}
+	}
+}
