@@ -49,15 +49,16 @@ type List struct {
 // An order is an Order with its records.
 type order struct {
 	Order
-	record   *record.Record
-	stop     *record.Record  // the earliest that has stopped it, or nil
-	earlier  *order          // the one before it of its course, or nil
-	lastSent string          // the last dose that a referral gave its course
-	delays   map[string]bool // as in record.Offer
-	name     *name
-	doses    []*dose
-	unfiled  []*dose        // those that may be its own
-	parted   record.History // its record and its latest dose, if that is on another chart
+	record          *record.Record
+	stop            *record.Record  // the earliest that has stopped it, or nil
+	earlier         *order          // the one before it of its course, or nil
+	goesOnElsewhere bool            // a newest referral has its course open
+	lastSent        string          // the last dose that a referral gave its course
+	delays          map[string]bool // as in record.Offer
+	name            *name
+	doses           []*dose
+	unfiled         []*dose        // those that may be its own
+	parted          record.History // its record and its latest dose, if that is on another chart
 }
 
 // A dose is a Dose with its record and its order.

@@ -26,13 +26,17 @@ func (l *List) readCourses() {
 		lastSent[offer.Course] = cmp.Or(offer.Last, lastSent[offer.Course])
 		maps.Copy(delays[offer.Course], offer.Delays)
 	}
+	goesOn := map[string]bool{}
+	for _, offer := range record.Offers(l.chart.History.NewestCovers()...) {
+		goesOn[offer.Course] = goesOn[offer.Course] || !offer.PassedOn()
+	}
 	latest := map[string]*order{}
 	for _, o := range l.orders {
 		o.course = o.record.Course()
 		if drug := offered[o.record.Field("continues")]; drug != nil && drug.listed && o.name.listed && drug.key != o.drugKey {
 			o.course = o.ID.String()
 		}
-		o.delays, o.lastSent = delays[o.course], lastSent[o.course]
+		o.delays, o.lastSent, o.goesOnElsewhere = delays[o.course], lastSent[o.course], goesOn[o.course]
 		o.earlier, latest[o.course] = latest[o.course], o
 	}
 }
@@ -59,7 +63,11 @@ func (l *List) inheritDoses() {
 	for _, o := range l.orders {
 		own := len(o.doses)
 		if o.earlier != nil && o.earlier.Stopped {
-			o.doses = append(o.doses, record.Tail(o.earlier.doses, record.LeastReach)...)
+			for _, d := range record.Tail(o.earlier.doses, record.LeastReach) {
+				if cmp.Or(d.record.Field(record.FieldCourse), o.course) == o.course { // any other was filed there by a guess
+					o.doses = append(o.doses, d)
+				}
+			}
 		}
 		if o.continues() && o.lastSent != "" {
 			near := record.Tail(l.doses, record.Reach(len(l.orders)))
@@ -137,11 +145,10 @@ func (l *List) doubtReferred() {
 }
 
 // ofAnotherCourse reports whether a referred dose was under an order that this one cannot stand for. One of the same shape
-// can, if staff typed it themselves.
+// can, if staff at either site typed it again in place of continuing it.
 func (d *dose) ofAnotherCourse(o *order) bool {
 	shape := d.record.Field(record.FieldShape)
-	delays, known := o.delays[d.record.Identity()]
-	return shape != "" && (shape != o.Shape || o.continues()) || known && !delays
+	return shape != "" && (shape != o.Shape || o.continues() || o.goesOnElsewhere)
 }
 
 // wasUnscheduled reports whether a referred dose was under an order that has no schedule. With no order here, it is an extra.

@@ -188,3 +188,12 @@ func TestAnOrderThatWasContinuedWithAChangeIsNotTakenForTheSame(t *testing.T) {
 		r.a.expect("offers, alerts and whether it is due", []any{offered(r.a.chart("P")), r.a.alerts("P"), r.a.dueNow("P")}, want)
 	}
 }
+
+func TestADoseWithheldUnderAnotherSitesSecondOrderPutsOffNothingHere(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "P", "drug_order", `{"drug":"insulin","dose":"20 units","every_h":24}`)
+	r.continueOffer(r.b, r.send(r.a, "P", r.b))
+	evening := r.write(r.b, "P", "drug_order", `{"drug":"insulin","dose":"10 units","every_h":24}`)
+	r.write(r.b, "P", "drug_dose", `{"order":"%s","given":false}`, evening)
+	r.a.expect("due", r.a.dueNow(r.send(r.b, "P", r.a)), true)
+}

@@ -37,6 +37,8 @@ func (g *gatherer) addDoses() {
 		switch {
 		case o.Shape != drugs.Infusion: // whose amount is the whole bag's
 			d.Dose = cmp.Or(d.Dose, o.Dose)
+		case d.Given && lastOf[course] == d.ID:
+			d.Rate = cmp.Or(d.Rate, o.RunningRate, rates[course], o.Rate)
 		case d.Given:
 			d.Rate = cmp.Or(d.Rate, rates[course], o.Rate)
 			rates[course] = d.Rate

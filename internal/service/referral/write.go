@@ -272,6 +272,7 @@ func (w *writer) writeCover(carer string) {
 	cover.Orders = slices.Clone(cover.Orders)
 	for i, order := range cover.Orders {
 		cover.Orders[i].Course, cover.Orders[i].Delays = w.site.atHome(order.Course), renamed(order.Delays, w.site.atHome)
+		cover.Orders[i].Last = w.site.atHome(order.Last)
 	}
 	text, err := json.Marshal(cover)
 	w.err = errors.Join(w.err, err)
