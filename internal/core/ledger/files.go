@@ -21,6 +21,7 @@ type files struct {
 	postings  postings
 	contents  *cache[*contents]
 	authors   *cache[map[event.ID]author]
+	times     *cache[[]int64]
 	hashed    hashed
 	recent    recentReads
 	readers   readersSpace

@@ -103,6 +103,7 @@ func Open(st *runstore.Store, fileCache store.FileCache, options Options) *Ledge
 		decodedPages: map[event.Span]*decodedPage{}, undecoded: map[event.Span]*work{}, writers: writers{}, undigested: map[event.Position]time.Duration{},
 	}
 	l.files.contents, l.files.authors = newCache[*contents](mostContents), newCache[map[event.ID]author](mostAuthors)
+	l.files.times = newCache[[]int64](mostTimes)
 	l.stamps = order.NewIndexOn(l.readStretch)
 	unused := fileCache.List()
 	var volume event.Position

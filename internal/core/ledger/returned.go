@@ -21,16 +21,13 @@ func (v *View) Returned() event.Spans { return v.returned }
 
 // pageNotes sums up the fields of a page's entries, so that a restart need not read those.
 type pageNotes struct {
-	Returned event.Spans     `cbor:"1,keyasint,omitzero"`
-	Unlinked []event.ID      `cbor:"2,keyasint,omitempty"` // the first events of boots whose links are unknown
-	Placed   bool            `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
-	Named    []namedCounters `cbor:"4,keyasint,omitempty"`
-	Edges    packed[edge]    `cbor:"5,keyasint,omitempty"` // those that bear on the order
-	Referred []namedCounters `cbor:"6,keyasint,omitempty"` // by bodies, as Named is by edges
+	Returned event.Spans         `cbor:"1,keyasint,omitzero"`
+	Unlinked []event.ID          `cbor:"2,keyasint,omitempty"` // the first events of boots whose links are unknown
+	Placed   bool                `cbor:"3,keyasint,omitempty"` // an import has listed some entry at another place
+	Named    []namedCounters     `cbor:"4,keyasint,omitempty"`
+	Causes   packed[order.Cause] `cbor:"5,keyasint,omitempty"`
+	Referred []namedCounters     `cbor:"6,keyasint,omitempty"` // by bodies, as Named is by edges
 }
-
-// An edge is one event's word that its author was shown another.
-type edge struct{ From, To event.ID }
 
 func notesOf(entries []*event.Entry, options Options) (notes pageNotes) {
 	var returned []event.Span
@@ -42,9 +39,7 @@ func notesOf(entries []*event.Entry, options Options) (notes pageNotes) {
 		}
 		returned = appendFormer(returned, e)
 		named = slices.AppendSeq(named, e.Fields.Edges())
-		for _, id := range order.Causes(&e.Event) {
-			notes.Edges = append(notes.Edges, edge{e.ID, id})
-		}
+		notes.Causes = append(notes.Causes, order.Causes(&e.Event)...)
 		if e.ID.Counter == 1 && e.LinkUnknown() {
 			notes.Unlinked = append(notes.Unlinked, e.ID)
 		}
@@ -79,8 +74,8 @@ func (l *Ledger) takeNotes(s *decodedPage, notes *pageNotes) {
 	for _, id := range notes.Unlinked {
 		l.stamps.Link(id, event.Unlinked)
 	}
-	for _, one := range notes.Edges {
-		l.stamps.Follows(one.From, one.To)
+	for _, cause := range notes.Causes {
+		l.stamps.AddCause(cause)
 	}
 	l.followPagesEdges(s.page, notes)
 	if !notes.Placed {

@@ -5,6 +5,7 @@ import (
 	"hash"
 	"math"
 
+	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
 )
 
@@ -51,12 +52,20 @@ func (l *Ledger) Next() event.Position {
 // Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed,
 // or it is spilled.
 func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
+	return l.stamp(e, seconds, essential, order.Branch{})
+}
+
+// stamp is given the write that the event's phone made after losing it, if there is one.
+func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, successor order.Branch) event.Position {
 	t := l.open
 	t.last.Seq++
 	page := t.last.Page()
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
 	l.noteOvertaken(&entry)
+	if by, overtaken := entry.Overtaken(); successor.At.Seq != 0 && (!overtaken || successor.At.Before(by.Position)) {
+		entry.NoteLostBefore(successor.First, successor.At)
+	}
 	on := severalCharts
 	for i, entity := range e.Entities {
 		chart := l.countOn(entity, page)

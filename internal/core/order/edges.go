@@ -34,18 +34,31 @@ func (l *lane) at(counter uint32) event.ID {
 	return event.ID{Phone: l.boot.Phone, Boot: l.boot.Boot, Counter: counter}
 }
 
-// Causes is the records that an event names, and that could be stamped after it. Within a boot, counters give the order.
-// An ordinary day's writes replace only stamped records, and are too many for the index to keep.
-func Causes(e *event.Event) []event.ID {
-	if !e.Fields.WrittenWhile(event.NoServer|event.NamesUnstamped) && e.Fields.Get(event.TagShown) == "" {
+// A Cause says that one event was written after another, though it may be stamped first.
+type Cause struct{ Later, Earlier event.ID }
+
+// Causes is those that an event tells of. Within a boot, counters give the order. An ordinary day's writes replace only
+// stamped records, and are too many for the index to keep.
+func Causes(e *event.Event) (causes []Cause) {
+	if e.Fields == "" {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Collect(e.Fields.Edges()), func(id event.ID) bool { return id.OfBoot() == e.ID.OfBoot() })
+	if later, lost := e.LostBefore(); lost {
+		causes = append(causes, Cause{later, e.ID})
+	}
+	if e.Fields.WrittenWhile(event.NoServer|event.NamesUnstamped) || e.Fields.Get(event.TagShown) != "" {
+		for id := range e.Fields.Edges() {
+			if id.OfBoot() != e.ID.OfBoot() {
+				causes = append(causes, Cause{e.ID, id})
+			}
+		}
+	}
+	return causes
 }
 
-// Follows notes that the author of an event had been shown another, which need not have a stamp.
-func (x *Index) Follows(id, named event.ID) {
-	l, added := x.laneReaching(id), edge{from: id.Counter, to: named.Counter, lane: x.laneReaching(named)}
+// AddCause needs neither event to have a stamp.
+func (x *Index) AddCause(c Cause) {
+	l, added := x.laneReaching(c.Later), edge{from: c.Later.Counter, to: c.Earlier.Counter, lane: x.laneReaching(c.Earlier)}
 	if i, known := slices.BinarySearchFunc(l.edges, added, edge.compare); !known {
 		l.edges = slices.Insert(l.edges, i, added)
 		x.pullsStale = true

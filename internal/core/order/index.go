@@ -63,8 +63,8 @@ func (x *Index) boot(id event.ID) *boot {
 func (x *Index) AddEntry(e *event.Entry) {
 	x.Add(e.ID, e.Position)
 	x.Link(e.ID, e.After)
-	for _, named := range Causes(&e.Event) {
-		x.Follows(e.ID, named)
+	for _, cause := range Causes(&e.Event) {
+		x.AddCause(cause)
 	}
 	if check := e.Caller().KeyCheck; check != 0 {
 		x.NoteKeyCheck(e.ID, check)

@@ -42,6 +42,7 @@ type pending struct {
 	sent      bool // on this connection, in this term
 	awaited   bool // it was sent, and is counted among the link's unanswered writes
 	tried     bool // it may have reached some server
+	hasRival  bool // a server may have another write under its id, so a receipt by id alone proves nothing
 }
 
 func (w *pending) notice() Notice {

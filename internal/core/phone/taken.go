@@ -34,6 +34,13 @@ func (p *Phone) onTaken(m *wire.Taken) error {
 	if !m.IDs.Valid() {
 		return errBadRanges
 	}
+	p.link.waiting = !m.Last
+	if !p.wroteAt(m.IDs, m.Times) { // a clone of this device has given the same ids to other writes
+		for id := range m.IDs.All() {
+			p.outbox.byID[id].hasRival = true
+		}
+		return nil
+	}
 	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool {
 		if !m.IDs.Has(w.id) {
 			return false
@@ -43,8 +50,19 @@ func (p *Phone) onTaken(m *wire.Taken) error {
 		p.link.declared--
 		return true
 	})
-	p.link.waiting = !m.Last
 	return nil
+}
+
+// wroteAt reports whether the times of some of the outbox's writes have a sum. It gives the benefit of the doubt if any has left.
+func (p *Phone) wroteAt(ids stretch.Ranges, sum int64) bool {
+	for id := range ids.All() {
+		w := p.outbox.byID[id]
+		if w == nil {
+			return true
+		}
+		sum -= w.time
+	}
+	return sum == 0
 }
 
 // takeLots is takeReceipt for the writes that come with no index.
@@ -56,7 +74,9 @@ func (p *Phone) takeLots(lots stretch.Lots) error {
 			return errBadRanges
 		}
 		for i := range uint32(min(lot.IDs.Len(), int(p.outbox.last.Number))) {
-			moved = p.noteStamp(moved, lot.IDs.At(lot.IDs.From+i), event.Position{Term: span.Term, Seq: span.From + i})
+			if w := p.outbox.byID[lot.IDs.At(lot.IDs.From+i)]; w != nil && !w.hasRival {
+				moved = p.noteStamp(moved, w.id, event.Position{Term: span.Term, Seq: span.From + i})
+			}
 		}
 	}
 	p.outbox.saveReceipt(moved)

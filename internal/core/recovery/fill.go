@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/repair"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
 )
@@ -21,8 +22,9 @@ type Filler struct {
 
 	offers     map[event.Span]offers // by page; none is empty
 	refuted    map[event.Position]bool
-	unchecked  event.Spans
-	secondsDue bool // second stamps must be looked over
+	unchecked  event.Spans   // filled on their senders' word, and not yet in the roster
+	recordAt   time.Duration // those wait until then
+	secondsDue bool          // second stamps must be looked over
 	busy       bool
 	retryAt    time.Duration // a read has failed, and nothing is filled before then
 }
@@ -59,8 +61,16 @@ func (f *Filler) Refuted(at event.Position) bool { return f.refuted[at] }
 // Busy reports whether any hole may yet be filled.
 func (f *Filler) Busy() bool { return f.secondsDue || f.busy || len(f.offers) > 0 }
 
-// Unchecked counts the bodies that it has put back on their senders' word, because no sealed hash was left to check them by.
-func (f *Filler) Unchecked() int { return f.unchecked.Len() }
+// Unchecked counts the bodies that any server has put back on their senders' word, because no sealed hash was left to check them by.
+func (f *Filler) Unchecked() int { return f.history.Roster.Unchecked().Len() + f.unchecked.Len() }
+
+// RecordUnchecked puts those in the roster, so that later servers know of them. A storm of fills makes a record every few seconds.
+func (f *Filler) RecordUnchecked(now time.Duration, record func(roster.Change) error) {
+	const every = 5 * time.Second
+	if len(f.unchecked) > 0 && now >= f.recordAt && record(roster.Change{Unchecked: roster.UncheckedAt(f.unchecked)}) == nil {
+		f.unchecked, f.recordAt = nil, now+every
+	}
+}
 
 // Absorbed notes that the ledger has decoded more, and so may know of more second stamps.
 func (f *Filler) Absorbed(fetching bool) {
@@ -141,7 +151,7 @@ func (f *Filler) Finish(now time.Duration, result Filled) (refusals []Refusal) {
 		f.retryAt = now + repair.RereadEvery
 		return nil
 	}
-	f.unchecked = f.unchecked.Union(result.unchecked)
+	f.unchecked = f.unchecked.Union(result.unchecked.Minus(f.history.Roster.Unchecked().At))
 	for _, e := range result.wrong {
 		f.refuted[e.Position] = true
 		refusals = append(refusals, Refusal{Entry: e, From: result.tried[e.Position].from})

@@ -15,6 +15,9 @@ const mostAnchoredSpans = 256
 
 // anchor notes that some entries no longer depend on other phones' indexes.
 func (r *Replicator) anchor(set event.Spans) {
+	if earlier := set.Minus(r.stampedHere); len(earlier) > 0 {
+		r.anchoredEarlier = r.anchoredEarlier.Union(earlier)
+	}
 	if len(r.adrift.Intersect(set)) > 0 {
 		r.adrift = r.adrift.Minus(set)
 	}
@@ -33,9 +36,14 @@ func (r *Replicator) anchoredFromStart() event.Spans {
 }
 
 // NewlyAnchored is the anchored positions that no sync of this session has told of yet. The caller must send them.
-func (r *Replicator) NewlyAnchored(c *clients.Session) event.Spans {
+// What was stamped before this server started is anchored only if its author has declared it, or it is safe or written off.
+func (r *Replicator) NewlyAnchored(c *clients.Session, unsafe func(event.Spans) event.Spans) event.Spans {
 	k := r.keepers.Of(c)
-	untold := r.history.Extent.Minus(r.adrift).Minus(k.toldAnchored)
+	doubted := r.history.Extent.Minus(r.stampedHere).Minus(r.anchoredEarlier).Minus(r.history.Roster.WrittenOff())
+	if len(doubted) > 0 {
+		r.anchor(doubted.Minus(unsafe(doubted)))
+	}
+	untold := r.history.Extent.Minus(r.adrift).Minus(doubted.Minus(r.anchoredEarlier)).Minus(k.toldAnchored)
 	untold = untold[:min(len(untold), mostAnchoredSpans)]
 	k.toldAnchored = k.toldAnchored.Union(untold)
 	return untold

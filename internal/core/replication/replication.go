@@ -52,11 +52,13 @@ type Replicator struct {
 	confirmations confirmations
 	peak          peak
 
-	unsafe     event.Spans // writes that somebody is waiting to hear are safe
-	resent     event.Spans // those of them that were here already when they were sent again, and so may have been safe before
-	backlog    event.Spans // those of them that came in bulk; their copies give way to everything that is more urgent
-	adrift     event.Spans // new entries that are not yet anchored
-	unmirrored event.Spans // new entries that mirrors have yet to be sent
+	unsafe  event.Spans // writes that somebody is waiting to hear are safe
+	resent  event.Spans // those of them that were here already when they were sent again, and so may have been safe before
+	backlog event.Spans // those of them that came in bulk; their copies give way to everything that is more urgent
+	adrift  event.Spans // new entries that are not yet anchored
+	// stampedHere is all that has been committed since the server started, and anchoredEarlier what it knows to be anchored of the rest.
+	stampedHere, anchoredEarlier event.Spans
+	unmirrored                   event.Spans // new entries that mirrors have yet to be sent
 
 	indexHolders shortlist // of the unnamed entries
 	copiers      shortlist // of the unsafe ones
@@ -110,6 +112,7 @@ func (r *Replicator) Unnamed() event.Spans { return r.naming.unnamed }
 func (r *Replicator) Committed(stamped event.Spans) {
 	r.unsafe = r.unsafe.Union(stamped)
 	r.adrift = r.adrift.Union(stamped)
+	r.stampedHere = r.stampedHere.Union(stamped)
 	r.unmirrored = r.unmirrored.Union(stamped)
 	r.naming.unnamed = r.naming.unnamed.Union(stamped)
 }
@@ -124,7 +127,6 @@ func (r *Replicator) Await(set event.Spans) {
 // the server had already may be safe on phones that are away.
 func (r *Replicator) AwaitOutside(set event.Spans) {
 	r.resent = r.resent.Union(r.history.Ledger.Held(set.Intersect(r.history.Extent).Minus(r.unsafe)))
-	r.anchor(set) // no receipt is coming, and at a full site they may never be safe
 	r.Await(set)
 }
 

@@ -42,7 +42,7 @@ type Status struct {
 	Kit *KitStatus `json:"kit,omitempty"`
 	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
 	Pending []string `json:"pending"`
-	// UncheckedBodies counts the bodies that this server has put back on their authors' word, since it started.
+	// UncheckedBodies counts the bodies that any server has put back on their authors' word.
 	UncheckedBodies int `json:"unchecked_bodies"`
 	// KeyClashes is the idempotency keys that have more than one event.
 	KeyClashes []sequencer.KeyClash `json:"key_clashes"`

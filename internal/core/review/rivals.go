@@ -1,6 +1,7 @@
 package review
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -22,15 +23,13 @@ func (q *Queue) Has(id event.ID) bool {
 	return has
 }
 
-// HoldIfRival holds an event if the server has a different one under its id, and reports whether it has. The rival's new boot
-// comes from its digest, so every server gives it the same id.
+// HoldIfRival holds an event if the server has a different one under its id, and reports whether it has.
 func (q *Queue) HoldIfRival(e event.Event) (differs bool, err error) {
 	first, found, err := q.eventWith(e.ID)
-	digest := stretch.Digest(&e)
-	if !found || err != nil || stretch.Digest(first.AsWritten()) == digest {
+	if !found || err != nil || sameContent(&first, &e) {
 		return false, err
 	}
-	e.ID.Boot = binary.BigEndian.Uint64(digest[:]) >> (64 - event.BootBits)
+	e.ID = RivalID(&e)
 	if q.history.HasEvent(e.ID) {
 		return true, nil
 	}
@@ -38,6 +37,18 @@ func (q *Queue) HoldIfRival(e event.Event) (differs bool, err error) {
 		return true, ErrFull
 	}
 	return true, nil
+}
+
+// sameContent leaves out what an import may have dropped or restated.
+func sameContent(a, b *event.Event) bool {
+	return a.Time == b.Time && a.Kind == b.Kind && slices.Equal(a.Entities, b.Entities) && bytes.Equal(a.Body, b.Body)
+}
+
+// RivalID is a rival's new id. Its boot comes from its digest, so every server gives it the same. It is the first of that
+// boot, or the earlier ones would seem to be missing.
+func RivalID(e *event.Event) event.ID {
+	digest := stretch.Digest(e)
+	return event.ID{Phone: e.ID.Phone, Boot: binary.BigEndian.Uint64(digest[:]) >> (64 - event.BootBits), Counter: 1}
 }
 
 // eventWith reads the event with an id from the history, or else from the queue.

@@ -80,17 +80,33 @@ func (q *Sequencer) PageFull() bool {
 // Place stamps an event, unless it has a position already. If the body is missing there, it reports that this copy can
 // fill the hole.
 func (q *Sequencer) Place(e event.Event) (at event.Position, fillsHole bool) {
+	return q.place(e, q.history.Ledger.Stamp)
+}
+
+// PlaceCarried is Place for a write that a holder has brought.
+func (q *Sequencer) PlaceCarried(e event.Event) (at event.Position, fillsHole bool) {
+	return q.place(e, q.history.Ledger.StampCarried)
+}
+
+// A stamper is one of the ledger's ways to stamp.
+type stamper = func(e event.Event, seconds int64, essential bool) event.Position
+
+func (q *Sequencer) place(e event.Event, stamp stamper) (at event.Position, fillsHole bool) {
 	if stamps := q.history.Provable(e.ID); len(stamps) > 0 {
 		return stamps[0], !q.history.Ledger.Holds(stamps[0])
 	}
 	q.timed.term = q.history.Term()
 	q.timed.seconds = q.clock.StampSeconds(e.Time, q.history.LatestPage())
-	return q.Stamp(e, q.timed.seconds), false
+	return q.stampWith(stamp, e, q.timed.seconds), false
 }
 
 // Stamp gives an event the next position, at a time in Unix seconds.
 func (q *Sequencer) Stamp(e event.Event, seconds int64) event.Position {
-	at := q.history.Ledger.Stamp(e, seconds, q.essential[event.PlainName(e.Kind)])
+	return q.stampWith(q.history.Ledger.Stamp, e, seconds)
+}
+
+func (q *Sequencer) stampWith(stamp stamper, e event.Event, seconds int64) event.Position {
+	at := stamp(e, seconds, q.essential[event.PlainName(e.Kind)])
 	q.uncommitted = q.uncommitted.Extend(at.Span())
 	if at.Term != q.latest.term || seconds > q.latest.seconds {
 		q.latest = stampTime{at.Term, seconds}

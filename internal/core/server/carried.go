@@ -175,7 +175,12 @@ func (s *Server) skipCarried(c *session) {
 // tellTaken tells an author which of its writes it need not send, and whether it will be asked for any more.
 func (s *Server) tellTaken(c *session, last bool) {
 	if lots := s.writes.outboxes.TakeSkipped(c); len(lots) > 0 {
-		s.sendNow(c, &wire.Taken{IDs: lots.IDs(), Last: last})
+		taken := &wire.Taken{IDs: lots.IDs(), Last: last}
+		for _, lot := range lots {
+			sum, _ := s.ledger.SumOfTimes(lot.Span()) // if that fails, the phone sends the writes
+			taken.Times += sum
+		}
+		s.sendNow(c, taken)
 		s.writes.receipts.OweLots(c, lots)
 	}
 }
@@ -215,7 +220,10 @@ func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool)
 		s.closeTerm()
 		return holders.Declined
 	}
-	at := s.place(e)
+	at, fillsHole := s.writes.sequencer.PlaceCarried(e)
+	if fillsHole {
+		s.rebuild.filler.Offer(at, nil, e)
+	}
 	if len(stamps) == 0 {
 		return holders.Stamped
 	}

@@ -3,6 +3,7 @@ package server_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,43 @@ func TestFullPhonesKeepTheIndexOfWritesWhoseReceiptWasLost(t *testing.T) {
 	if st := s.expect(server.Whole, written); st.Positions != written {
 		t.Errorf("%d writes have %d positions", written, st.Positions)
 	}
+}
+
+func TestFullPhonesKeepAnIndexWhileItsAuthorIsAwayThroughTwoServers(t *testing.T) {
+	s := siteOfFullPhones(t)
+	s.stampWithNoReceipt(s.phones[0], 100)
+	s.writeLater()
+	written := s.server.Status().Events + 30
+	s.replace()
+	s.connect(s.phones[1:]...)
+	s.run(time.Minute)
+	s.writeLater()
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Minute)
+	if st := s.expect(server.Whole, written); st.Positions != written {
+		t.Errorf("%d writes have %d positions", written, st.Positions)
+	}
+}
+
+func TestFullPhonesKeepTheIndexOfAnOutsideWriteThatIsNeverSafe(t *testing.T) {
+	s := siteOfFullPhones(t)
+	send := func() {
+		for n := range 20 {
+			body := fmt.Appendf(nil, `{"text":%q}`, strings.Repeat(fmt.Sprint(event.Digest([]byte{byte(n)})), 50))
+			must(s.server.Submit(fmt.Sprint("key-", n), event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: body}))
+			s.run(100 * time.Millisecond)
+		}
+	}
+	send()
+	s.writeLater()
+	written := s.server.Status().Events
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Minute)
+	send()
+	s.run(time.Minute)
+	s.expect(server.Whole, written)
 }
 
 func TestFullPhonesDropAnIndexOnceItsAuthorHasTheReceipt(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
@@ -158,7 +159,14 @@ func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *Recei
 		case e.Check() != nil || e.ID.Phone != author.Phone:
 			tally.Refused++
 		case s.history.HasEvent(e.ID):
-			tally.Known++
+			switch differs, err := s.holdIfRival(&e); {
+			case err != nil:
+				return err
+			case differs && !s.history.HasEvent(review.RivalID(&e)):
+				tally.ForReview++
+			default:
+				tally.Known++
+			}
 		case author.Revoked || s.forbidden(e.ID):
 			if err := s.ImportForReview(e); err != nil {
 				return err

@@ -2,9 +2,9 @@ package server_test
 
 import (
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -18,5 +18,30 @@ func TestASecondWriteUnderOneIDIsKept(t *testing.T) {
 	second.Body = []byte(`{"substance":"iodine"}`)
 	var tally server.ReceivedWrites
 	check(t, s.server.ReceiveWrites(cloned.Key(), []event.Event{first, second}, &tally))
-	knownbug.Expect(t, "R21", tally.New+tally.ForReview == 2, "two writes of a device that was cloned with its memory gave %+v", tally)
+	if tally.New != 1 || tally.ForReview != 1 {
+		t.Errorf("two writes of a device that was cloned with its memory gave %+v", tally)
+	}
+}
+
+// A phone sends a few writes whole, and only lists a backlog by its ids.
+func TestAPhonesWritesAreHeldIfItsCloneHasUsedTheirIDs(t *testing.T) {
+	for _, writes := range []int{2, 40} {
+		s, phones := withRoles(t, []string{"a", "b", "c", "cloned"})
+		cloned := phones[3]
+		s.putAway(cloned)
+		for range writes {
+			s.allergy(cloned)
+		}
+		var others []event.Event
+		for _, w := range cloned.Outbox() {
+			w.Event.Body, w.Event.Time = []byte(`{"substance":"iodine"}`), w.Event.Time+1
+			others = append(others, w.Event)
+		}
+		check(t, s.server.ReceiveWrites(cloned.Key(), others, &server.ReceivedWrites{}))
+		s.connect(cloned.Phone)
+		s.run(time.Minute)
+		if held, kept := s.server.Status().ForReview, len(cloned.Outbox()); held != writes || kept != writes {
+			t.Errorf("of %d writes, %d are held for review, and the phone keeps %d", writes, held, kept)
+		}
+	}
 }

@@ -61,9 +61,13 @@ func (s *Server) noteHandedOver(c *session, ago time.Duration) {
 	s.writes.receipts.HandedOver(c)
 }
 
-// stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
+// stampBatch reports whether the term and the session lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(b *sequencer.Batch) bool {
 	s.refuseForbidden(b)
+	if s.refuseRivals(b) != nil {
+		s.drop(b.From)
+		return false
+	}
 	stamped := s.writes.sequencer.StampBatch(b, s.terms.SinceRoster())
 	for _, refused := range stamped.Refused {
 		s.send(b.From, refused)

@@ -54,6 +54,12 @@ func TestAnAuthorsBodyIsCheckedIfItCanBeAndCountedIfNot(t *testing.T) {
 			if taken != c.taken || status.UncheckedBodies != c.unchecked || (status.State == server.Whole) != c.whole {
 				t.Errorf("taken: %v, with %d unchecked, and the site is %s", taken, status.UncheckedBodies, status.State)
 			}
+			s.syncAll()
+			s.replaceFor(s.phones...)
+			s.run(5 * time.Second)
+			if n := s.server.Status().UncheckedBodies; n != c.unchecked {
+				t.Errorf("the next server counts %d unchecked", n)
+			}
 		})
 	}
 }

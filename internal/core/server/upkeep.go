@@ -6,6 +6,7 @@ func (s *Server) tendRoster() {
 	s.considerFounding()
 	s.noteMirrors()
 	s.noteForks()
+	s.rebuild.filler.RecordUnchecked(s.now.Mono, s.announce)
 	s.listReview()
 	s.rebuild.writers.Judge(s.doubt)
 	s.endWriteOffs()

@@ -76,7 +76,7 @@ func (s *Syncer) finish(r *round, c *clients.Session, plan custody.Plan, window 
 	s.Shares.Send(c, plan.Gifts)
 	s.Shares.AskSample(c, pages)
 	s.Host.SendCounts(c, h.Holdings.Index.Union(tail), asked.appetite.CountRoom)
-	if anchored := s.Replicator.NewlyAnchored(c); len(anchored) > 0 && h.Mirror == nil {
+	if anchored := s.Replicator.NewlyAnchored(c, s.Shares.Unsafe); len(anchored) > 0 && h.Mirror == nil {
 		s.Lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Anchored{Positions: anchored}))
 	}
 	s.Host.End(c, &wire.Synced{Standing: r.standing, AsOf: asOf, Lean: lean, More: plan.More})

@@ -58,6 +58,8 @@ type Change struct {
 	Forgery event.Spans `cbor:"67,keyasint,omitzero"`
 	// Forked names a phone whose events show that it has been copied or restored, though no second device has connected.
 	Forked event.PhoneID `cbor:"81,keyasint,omitempty"`
+	// Unchecked is bodies that a server has put back on their authors' word.
+	Unchecked *Unchecked `cbor:"231,keyasint,omitempty"`
 	// Found is written-off positions that have come back and are safe, and so are written off no longer.
 	Found event.Spans `cbor:"82,keyasint,omitzero"`
 	// Reached is how far some terms came, whose last entries are missing.

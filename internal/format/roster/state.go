@@ -17,6 +17,7 @@ type state struct {
 	clones       []Clone
 	former       map[event.PhoneID]string // the wards of imported events' authors
 	later        map[event.PhoneID]bool   // those of them that the first import did not have
+	unchecked    Unchecked
 	unsentOff    stretch.Ranges
 	formerCopied []event.PhoneID
 	imports      imports
@@ -120,6 +121,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 			r.admit(m)
 			r.clones = append(r.clones, *c.Clone)
 		}
+	case c.Unchecked != nil:
+		r.unchecked = Unchecked{At: r.unchecked.At.Union(c.Unchecked.At), More: r.unchecked.More + c.Unchecked.More}
 	case c.Forked != 0:
 		if i, ok := r.byLine[c.Forked]; ok {
 			r.members[i].Copied = true

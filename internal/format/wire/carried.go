@@ -77,6 +77,8 @@ type Taken struct {
 	_    struct{} `cbor:",toarray"`
 	IDs  stretch.Ranges
 	Last bool // the server will ask for no more, so later writes go unasked
+	// Times is the sum of when those were written. If the phone's have another, it sends them after all.
+	Times int64
 }
 
 // Placed is a receipt with no index, for writes that are on three phones already.

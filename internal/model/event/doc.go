@@ -77,7 +77,8 @@
 //     each.
 //   - Tag 129 is where an import listed it. Its value: term, sequence number, and 0 if at that position; otherwise it is
 //     before it, and larger numbers go first.
-//   - Tag 130 is where its phone's next event was listed when it was stamped; only apps use it. Its value: the same.
+//   - Tag 130 is where its phone's next event was listed when it was stamped; only apps use that. Its value: the same, and
+//     then that event's phone, boot and counter if the phone had lost this one. Servers take those as an edge from it to this.
 //   - Tag 131 is its export did not give its `after`. Its value: 1.
 //   - Tag 132 is its author's `seen`, if a server has restated that. Its value: `spans` twice.
 //   - Tag 133 is an API write's token. Its value: the first 31 bits of the token's hash, and at least 2.

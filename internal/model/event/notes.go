@@ -69,6 +69,20 @@ func (e *Event) NoteOvertaken(by Place) { e.note(TagOvertaken, appendPlace(nil, 
 // Overtaken returns what NoteOvertaken recorded.
 func (e *Entry) Overtaken() (by Place, overtaken bool) { return e.notedPlace(TagOvertaken) }
 
+// NoteLostBefore is NoteOvertaken for an event that its phone had lost by the time that it wrote a later one. No link shows
+// that, so servers go by this note too.
+func (e *Event) NoteLostBefore(later ID, at Position) {
+	e.note(TagOvertaken, AppendEdge(appendPlace(nil, PlaceAt(at)), later))
+}
+
+// LostBefore returns what NoteLostBefore recorded.
+func (e *Event) LostBefore() (later ID, lost bool) {
+	_, rest, _ := cutPosition(e.Fields.Get(TagOvertaken))
+	_, rest, _ = cutNumber(rest)
+	later, _, lost = cutID(rest)
+	return later, lost
+}
+
 // Listed returns where the entry goes in history. A fold orders stamped entries by this, and by position where it is equal.
 func (e *Entry) Listed() Place {
 	if e.Moved != nil {

@@ -56,3 +56,23 @@ func TestRecordsThatStaffWroteInTurnWithNoServerAreListedInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesThatARestoredPhoneLostAreListedBeforeItsLaterOnes(t *testing.T) {
+	for range 4 { // boots are random, and holders bring them in order
+		inWard(t, func(t *testing.T, w *darkWard) {
+			w.loseServer()
+			w.amal.Close()
+			records, cache := w.amal.records.Clone(), w.amal.cache.Clone()
+			var written []event.ID
+			for _, key := range []string{"P-2", "P-3"} {
+				w.amal.records, w.amal.cache = records.Clone(), cache.Clone()
+				w.reopen(&w.amal)
+				written = append(written, w.amal.write(key, "register", `"body":{"ward":"A"}`), w.amal.write(key, "note", `"body":{"text":"seen"}`))
+				w.work(20 * time.Second)
+			}
+			w.start()
+			w.work(10 * time.Minute)
+			w.wantHistory(written)
+		})
+	}
+}

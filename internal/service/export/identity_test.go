@@ -80,7 +80,6 @@ func TestFHIRHasEachBagOnceAndOffersNoneThatIsUnfit(t *testing.T) {
 	inCSV(t, s, "unit", "G1", "G2", bag, bag)
 }
 
-
 func BenchmarkAThousandMergedKeys(b *testing.B) {
 	s := clinictest.Merged(1000)
 	for _, format := range []string{"csv", "fhir"} {

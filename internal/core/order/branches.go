@@ -1,0 +1,48 @@
+package order
+
+import "lifeboat/internal/model/event"
+
+// A Branch is a boot that goes on from an earlier point of its phone than some event, and so was begun without that event:
+// on a disk that was restored, damaged or cloned.
+type Branch struct {
+	First event.ID // its first event that has a stamp
+	At    event.Position
+}
+
+// BranchesBeside gives those of an event that has no stamp yet, in no order.
+func (x *Index) BranchesBeside(e *event.Event) (branches []Branch) {
+	own, found := x.boots[e.ID.OfBoot()], x.found[e.ID.Phone]
+	if own != nil && own.tip && !x.dirty[e.ID.Phone] && !found.forked && len(found.beginnings) == 0 {
+		return nil
+	}
+	past, fromStart := x.pastOf(e)
+	for _, b := range x.byPhone[e.ID.Phone] {
+		if _, inPast := past[b.id.Boot]; inPast || len(b.stretches) == 0 {
+			continue
+		}
+		last, linked := past[b.after.Boot]
+		if linked && b.after.Counter <= last || fromStart && b.beginsDisk() && !b.unlinked {
+			first := b.stretches[0]
+			branches = append(branches, Branch{event.ID{Phone: b.id.Phone, Boot: b.id.Boot, Counter: first.From}, first.Span.First()})
+		}
+	}
+	return branches
+}
+
+// pastOf gives, by boot, the last counter that an event is known to follow, and whether those reach back to a disk's first write.
+func (x *Index) pastOf(e *event.Event) (past map[uint64]uint32, fromStart bool) {
+	past = map[uint64]uint32{e.ID.Boot: e.ID.Counter - 1}
+	link, fromStart := e.After, e.ID.Counter == 1
+	if own := x.boots[e.ID.OfBoot()]; own != nil && link.Counter == 0 {
+		link, fromStart = own.after, fromStart || own.beginsDisk() && !own.unlinked
+	}
+	for link.Counter != 0 {
+		_, ring := past[link.Boot]
+		b := x.boots[link.OfBoot()]
+		if past[link.Boot] = link.Counter; b == nil || ring {
+			return past, false
+		}
+		link, fromStart = b.after, b.beginsDisk() && !b.unlinked
+	}
+	return past, fromStart
+}
