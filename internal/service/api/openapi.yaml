@@ -156,7 +156,7 @@ paths:
           schema: { type: string, maxLength: 256 }
         - name: Lifeboat-After
           in: header
-          description: The position of the caller's last write at this site. One that is further on than the site has come gets 400.
+          description: The position of the caller's last write at this site. One that is up to a minute ahead of the server's clock gets 503, and a later one gets 400.
           schema: { type: string }
       requestBody:
         required: true
@@ -390,6 +390,7 @@ paths:
                         line: { type: integer }
                         name: { type: string }
                         ward: { type: string }
+                        role: { type: string, enum: [carer, reader, holder] }
                         problem: { type: string }
         default: { $ref: "#/components/responses/Refusal" }
 
@@ -815,7 +816,12 @@ paths:
       responses:
         "200":
           description: The carers
-          content: { application/json: { schema: { $ref: "#/components/schemas/Carers" } } }
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Carers"
+                  - { type: object, properties: { notes: { $ref: "#/components/schemas/Texts" } } }
         default: { $ref: "#/components/responses/Refusal" }
 
   /carer-removals:
