@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/order"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
@@ -112,6 +113,34 @@ func TestChartsKeepTheirOrderIfALaterStretchIsImportedFirst(t *testing.T) {
 	}
 }
 
+// Release 0.6.0's export has no link, so the chart can only raise an alert.
+func TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt(t *testing.T) {
+	s := lateGreen(true)
+	want := timelineOf(s)
+	importAsNew(s, func(seq uint32) bool { return seq <= 3 })
+	got := timelineOf(s)
+	knownbug.Expect(t, "N362", slices.Equal(got, want), "the order was %v and is %v", want, got)
+}
+
+func TestALateHandoverOrOrderIsNeverCurrentWithNoAlertAfterAnOldImport(t *testing.T) {
+	late := func(key, kind, body string, earlier, later any) *clinictest.Story {
+		s := clinictest.New()
+		s.Offline(1)
+		s.Write(1, key, kind, body, later)
+		s.Write(1, key, kind, body, earlier)
+		s.Entries[1].Time -= time.Hour.Milliseconds()
+		s.Entries[0].After = s.Entries[1].ID
+		importAsNew(s, func(seq uint32) bool { return seq == 1 })
+		return s
+	}
+	u := unitAs(t, late("G1", "blood_handover", `{"to":%q}`, "ward 1", "theatre"), "G1")
+	if !slices.ContainsFunc(u.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertHolder }) {
+		t.Errorf("the unit is with %s, and has the alerts %v", u.Holder, u.Alerts)
+	}
+	const request = `{"resourceType":"MedicationRequest","id":"1","medicationCodeableConcept":{"text":"morphine"},"status":%q}`
+	equal(t, "alerts", alertKinds(patient(t, late("P", "drug_order", request, "active", "stopped"), "P")), []string{"order"})
+}
+
 func TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported(t *testing.T) {
 	for _, setBack := range []bool{false, true} {
 		for lost := range uint32(1 << 5) {
@@ -122,9 +151,6 @@ func TestALateRecordIsNeverCurrentWithNoAlertOnceALostStretchIsImported(t *testi
 				if setBack && e.ID.Boot == 8 {
 					e.Time -= time.Hour.Milliseconds()
 				}
-			}
-			if setBack && lost&0b11110 != 0b11110 {
-				continue // neither the clock nor the file shows it
 			}
 			importAsNew(s, func(seq uint32) bool { return lost>>(seq-1)&1 == 1 })
 			p := patient(t, s, "P")

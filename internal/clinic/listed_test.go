@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/core/order"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -76,4 +77,9 @@ func TestAnAppPlacesALateRecordThatIsAloneInItsChain(t *testing.T) {
 	if fault := (lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true, noted: true}).fault(); fault != "" {
 		t.Error(fault)
 	}
+}
+
+func TestAnAppPlacesALateRecordThatRelease060Stamped(t *testing.T) {
+	fault := lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true}.fault()
+	knownbug.Expect(t, "N329", fault == "", "%s", fault)
 }

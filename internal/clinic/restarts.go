@@ -15,7 +15,7 @@ import (
 
 var oneRestart = phrase.Say("alert.restart")
 
-// restartsInDoubt raises the record that has the last word on the triage, the place, a sign or a detail, if another that
+// restartsInDoubt raises the record that has the last word on the triage, the place, a sign, a detail or an order, if another that
 // says otherwise may be later.
 func restartsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
 	if !p.MayHaveOvertaken() {
@@ -31,6 +31,9 @@ func restartsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
 	raise(p.Of(record.KindRegister, record.KindMove, record.KindDischarge), record.Remedies[record.AlertPlace], placeOrOutcome)
 	raise(p.stays.Last().Records.Of(record.KindVitals), record.Remedies[record.AlertOrder], signFacts()...)
 	raise(p.stays.Last().Records.Of(record.KindRegister), phrase.Say("remedy.details"), givenOrCleared("complaint"), givenOrCleared("alias"))
+	for _, versions := range p.drugList().Versions() {
+		raise(versions, record.Remedies[record.AlertDuplicate], func(r *record.Record) string { return string(r.Body) })
+	}
 }
 
 // placeOrOutcome reads where a record leaves the patient as a fact.

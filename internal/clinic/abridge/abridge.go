@@ -264,11 +264,9 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	marked := map[*event.Entry]bool{vitals[0].Entry: true, vitals.Last().Entry: true}
 	vitals = record.Knowledge{}.InCareOrder(vitals)
 	markLatest := func(has func(*record.Record) bool) {
-		for i, found := len(vitals)-1, 0; i >= 0 && found < readingsKept; i-- {
-			if !a.amended[vitals[i].ID] && has(vitals[i]) {
-				marked[vitals[i].Entry] = true
-				found++
-			}
+		latest, older := vitals.Latest(readingsKept, func(r *record.Record) bool { return !a.amended[r.ID] && has(r) })
+		for _, r := range append(latest, older...) {
+			marked[r.Entry] = true
 		}
 	}
 	markLatest(func(*record.Record) bool { return true })

@@ -154,6 +154,9 @@ func (s Site) unit(b *bag) *Unit {
 // claim, seen or not: a receipt, and a handover that a transfusion followed.
 func claims(custody record.History) record.History {
 	current := record.Knowledge{}.Current(custody)
+	if len(current) == 1 && custody.MayHaveOvertaken() { // its phone may have written another after it
+		current = append(slices.DeleteFunc(slices.Clone(custody), func(r *record.Record) bool { return !current[0].MayBeOvertakenBy(r) }), current[0])
+	}
 	transfused := len(current) > 0 && current.Last().Kind == record.KindTransfusion
 	return slices.DeleteFunc(current, func(r *record.Record) bool {
 		return r.Kind == record.KindBloodReceive || transfused && r.Kind == record.KindBloodHandover

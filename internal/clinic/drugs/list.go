@@ -55,6 +55,8 @@ type order struct {
 	doses   []*dose
 	unfiled []*dose        // those that may be its own
 	parted  record.History // its record and its latest dose, if that is on another chart
+
+	replaces *record.Record // its last version, if FHIR has sent it again
 }
 
 // A dose is a Dose with its record and its order.

@@ -1,5 +1,7 @@
 package drugs
 
+import "lifeboat/internal/clinic/record"
+
 // replaceVersions stops each FHIR order that has been sent again, which is FHIR's only way to change or stop one.
 // Two systems may use the same id, so the versions must be of one drug too.
 func (l *List) replaceVersions() {
@@ -11,7 +13,18 @@ func (l *List) replaceVersions() {
 		}
 		if earlier := latest[resource]; earlier != nil {
 			earlier.Stopped, earlier.stop, earlier.stoppedAt = true, o.record, o.record.Written()
+			o.replaces = earlier.record
 		}
 		latest[resource] = o
 	}
+}
+
+// Versions gives the last two of each FHIR order that has been sent again. No other order replaces one by coming after it.
+func (l *List) Versions() (pairs []record.History) {
+	for _, o := range l.orders {
+		if o.replaces != nil && o.stop == nil {
+			pairs = append(pairs, record.History{o.replaces, o.record})
+		}
+	}
+	return pairs
 }

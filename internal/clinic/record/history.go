@@ -19,7 +19,7 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		records[i] = RecordOf(&entries[i])
 		records[i].Zone = s.Zone
 		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
-		if r := &records[i]; s.Unheard != nil && r.ByOutsider() && !r.dated() {
+		if r := &records[i]; s.Unheard != nil && (r.ByOutsider() && !r.dated() || r.Entry.Seen.Outdistances(0)) {
 			r.unheard = s.Unheard(r.Place().Term)
 		}
 		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
@@ -28,6 +28,7 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		h[i] = &records[i]
 	}
 	h.noteListing()
+	h.noteLostLinks()
 	h.Strike()
 	if wrong := s.WrongClocks(entity, h); len(wrong) > 0 {
 		for _, r := range h {

@@ -50,7 +50,8 @@ type Record struct {
 	WrongClock bool           `json:"-"`          // its author's clock was plainly wrong
 	First      bool           `json:"-" cbor:"-"` // of its chain
 	copied     bool           // its phone's other boots may have been on another device
-	unheard    []event.Term   // those that an undated outside write's server had not heard of
+	unlinked   bool           // an import has lost what its boot followed
+	unheard    []event.Term   // those that its server had not heard of, if its own Seen cannot say
 	boot       int            // the BootOrder of one that is not stamped
 	odd        oddFields
 	index      *fieldIndex // while it is read Closely

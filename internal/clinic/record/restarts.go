@@ -17,7 +17,20 @@ func (r *Record) MayBeOvertakenBy(other *Record) bool {
 		return false
 	}
 	exportedFirst := r.Returned() && other.Returned() && r.Position.Before(other.Position)
-	return r.Time < other.Time || exportedFirst && r.Time < other.Entry.Stamped*1000
+	return r.Time < other.Time || (exportedFirst || other.unlinked) && r.Time < other.Entry.Stamped*1000
+}
+
+// noteLostLinks marks the records of each boot whose link an import has lost.
+func (h History) noteLostLinks() {
+	lost := map[event.ID]bool{}
+	for _, r := range h {
+		if r.Entry.LinkUnknown() {
+			lost[r.ID.OfBoot()] = true
+		}
+	}
+	for i := 0; i < len(h) && len(lost) > 0; i++ {
+		h[i].unlinked = lost[h[i].ID.OfBoot()]
+	}
 }
 
 // MayHaveOvertaken is a quick test, which few charts pass.
@@ -26,6 +39,6 @@ func (h History) MayHaveOvertaken() bool {
 	return slices.ContainsFunc(h, func(r *Record) bool {
 		before := written[r.ID.Phone]
 		written[r.ID.Phone] = r.Time
-		return r.Returned() || r.Time < before && !r.ByOutsider()
+		return r.Returned() || r.unlinked || r.Time < before && !r.ByOutsider()
 	})
 }

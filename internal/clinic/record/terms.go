@@ -2,6 +2,8 @@ package record
 
 import (
 	"slices"
+
+	"lifeboat/internal/model/event"
 )
 
 // overlap reports whether two records are of different terms, and the one in the lower term was both written and
@@ -40,7 +42,8 @@ func (r *Record) inTurnWith(other *Record) bool {
 	return r.Place().Term == other.Place().Term && !r.resent() && (!r.skipsItsTerm() || r.Place().Before(other.Place()))
 }
 
-// strangerTo reports whether an undated outside write's server had not heard of the term of one that is listed before it.
+// strangerTo reports whether a record's server had not heard of the term of one that is listed before it. It is known only
+// of an undated outside write, and of one that had no room to name every term.
 func (r *Record) strangerTo(other *Record) bool {
 	return slices.Contains(r.unheard, other.Place().Term)
 }
@@ -50,7 +53,7 @@ func (r *Record) followsOutsider(other *Record) bool {
 	if !r.dated() {
 		return !overlap(other, r) && !r.strangerTo(other)
 	}
-	return r.Entry.Postdates(other.Entry) || r.Entry.Seen.Outdistances(other.Entry.FirstStamp().Term) && !overlap(other, r)
+	return r.Entry.Postdates(other.Entry) || r.Entry.Seen.Outdistances(other.Entry.FirstStamp().Term) && !overlap(other, r) && !r.strangerTo(other)
 }
 
 // mayPrecede reports whether a record that is taken to be later than one of another term could be the earlier.
@@ -65,7 +68,7 @@ func (k Knowledge) mayPrecede(r, other *Record) bool {
 		return true
 	}
 	// The clocks agree on the order, and are believed only where the record could not have said that it knew of the other.
-	return !r.Entry.Seen.Outdistances(term) && (r.dated() || !r.ByOutsider() || r.strangerTo(other))
+	return r.strangerTo(other) || !r.Entry.Seen.Outdistances(term) && (r.dated() || !r.ByOutsider())
 }
 
 // InDoubt gives each record that has the last word on some fact, and the nearest that says otherwise and could be later.
@@ -79,10 +82,10 @@ func (h History) DoubtedBy(mayPrecede func(r, other *Record) bool, facts []func(
 	const weighed = 32 // the latest so many that give the fact
 	doubted := map[*Record]bool{}
 	for _, fact := range facts {
-		var latest History
-		for i := len(h) - 1; i >= 0 && len(latest) < weighed; i-- {
-			if fact(h[i]) != "" {
-				latest = append(latest, h[i])
+		latest, older := h.Latest(weighed, func(r *Record) bool { return fact(r) != "" })
+		for _, old := range older { // one that any of the latest is known to follow has been settled
+			if !slices.ContainsFunc(latest[:weighed], func(r *Record) bool { return !mayPrecede(r, old) }) {
+				latest = append(latest, old)
 			}
 		}
 		rival := func(r *Record) bool { return mayPrecede(latest[0], r) && fact(r) != fact(latest[0]) }
@@ -92,6 +95,26 @@ func (h History) DoubtedBy(mayPrecede func(r, other *Record) bool, facts []func(
 		}
 	}
 	return slices.DeleteFunc(h, func(r *Record) bool { return !doubted[r] })
+}
+
+// Latest gives the last so many records that pass a test, and the last of each term that has none among those. Both go backwards.
+func (h History) Latest(most int, passes func(*Record) bool) (latest, older History) {
+	var terms []event.Term
+	for _, r := range slices.Backward(h) {
+		met := slices.Contains(terms, r.Place().Term)
+		if met && len(latest) == most || !passes(r) {
+			continue
+		}
+		if !met {
+			terms = append(terms, r.Place().Term)
+		}
+		if len(latest) < most {
+			latest = append(latest, r)
+		} else {
+			older = append(older, r)
+		}
+	}
+	return latest, older
 }
 
 // InOneTerm reports whether one server's stamps put all of the records in order.

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"lifeboat/internal/core/ledger"
@@ -40,6 +42,15 @@ func (h *History) Unsent() (unsent Unsent) {
 		}
 	}
 	return unsent
+}
+
+// UnsentSum is a checksum of the named and the skipped writes. It is zero if there are none.
+func (h *History) UnsentSum() uint64 {
+	sum := h.Named().Sum()
+	for _, skip := range h.Skipped() {
+		sum += uint64(crc32.ChecksumIEEE(fmt.Append(nil, skip)))
+	}
+	return sum
 }
 
 // unindexed is the positions of which nothing is known.

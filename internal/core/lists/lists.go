@@ -138,7 +138,7 @@ func (l *Lister) answer(a asker) Answer {
 	if i >= 0 {
 		old = l.lists[i]
 	}
-	out := &wire.List{AsOf: l.basis.asOf, Standing: l.basis.standing, Silences: l.basis.Silences}
+	out := &wire.List{AsOf: l.basis.asOf, Standing: l.basis.standing, Silences: l.basis.Silences, Unsent: l.basis.Unsent}
 	return Answer{To: a.session, Known: i >= 0, Same: old == newest, Build: func() *wire.List {
 		if old != newest {
 			out.Pack(newest.Since(old))

@@ -18,8 +18,9 @@ const maxAppended = 1 << 15
 
 // A Basis is the history as a list finds it.
 type Basis struct {
-	// Silences is set by the caller, and sent with the list as wire.List describes.
+	// Silences and Unsent are set by the caller, and sent with the list as wire.List describes.
 	Silences []silence.Silence
+	Unsent   uint64
 
 	asOf        int64  // Unix milliseconds
 	standing    string // the site's, at that time

@@ -46,6 +46,10 @@ func Causes(e *event.Event) (causes []Cause) {
 	if later, lost := e.LostBefore(); lost {
 		causes = append(causes, Cause{later, e.ID})
 	}
+	later := e.ID
+	for _, id := range slices.Backward(e.Follows()) {
+		causes, later = append(causes, Cause{later, id}), id
+	}
 	if e.Fields.WrittenWhile(event.NoServer|event.NamesUnstamped) || e.Fields.Get(event.TagShown) != "" {
 		for id := range e.Fields.Edges() {
 			if id.OfBoot() != e.ID.OfBoot() {

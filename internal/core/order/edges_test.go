@@ -46,3 +46,37 @@ func TestARecordIsListedAfterAllThatItsAuthorWasShown(t *testing.T) {
 		}
 	}
 }
+
+func TestForgedRingsOfEdgesKeepEachPhonesOrder(t *testing.T) {
+	for seed := range uint64(300) {
+		random, x := rand.New(rand.NewPCG(seed, 2)), NewIndex()
+		id := func(n int) event.ID {
+			return event.ID{Phone: event.PhoneID(1 + n/8), Boot: 1, Counter: uint32(1 + n%8)}
+		}
+		at := func(n int) event.Position { return event.Position{Term: 1, Seq: uint32(n + 1)} }
+		for n := range 24 {
+			x.Add(id(n), at(n))
+			x.AddCause(Cause{id(n), id(random.IntN(24))})
+		}
+		for n := range 24 {
+			if n%8 > 0 && x.Order().Compare(at(n-1), at(n)) >= 0 {
+				t.Fatalf("seed %d: %v is listed before %v", seed, id(n), id(n-1))
+			}
+		}
+	}
+}
+
+// BenchmarkFollowingEdges orders a day with no server, stamped phone by phone, in which each write names a colleague's last.
+func BenchmarkFollowingEdges(b *testing.B) {
+	const phones, each = 180, 2200
+	random, x := rand.New(rand.NewPCG(1, 3)), NewIndex()
+	for n := range uint32(phones * each) {
+		id := event.ID{Phone: event.PhoneID(1 + n/each), Boot: 1, Counter: 1 + n%each}
+		x.Add(id, event.Position{Term: event.NewTerm(1, 0), Seq: n + 1})
+		x.AddCause(Cause{id, event.ID{Phone: event.PhoneID(1 + random.IntN(phones)), Boot: 1, Counter: id.Counter - 1}})
+	}
+	for b.Loop() {
+		x.pullsStale = true
+		x.Order()
+	}
+}

@@ -76,13 +76,16 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 	}
 	positions := map[event.ID][]event.Position{}
 	var unnoted order.Placements // where events are that their phones sent again, and that so have no such note
+	var resent []event.Position  // their void positions, in order
 	for _, at := range slices.SortedFunc(maps.Keys(void), event.Position.Compare) {
 		positions[void[at]] = append(positions[void[at]], at)
 		if stamps := q.history.Provable(void[at]); len(stamps) > 0 && !q.history.Ledger.Returned().Has(at) {
 			unnoted = unnoted.With(at, event.PlaceAt(stamps[0]))
+			resent = append(resent, at)
 		}
 	}
 	sortAsStamped(events, firstVoids(void))
+	taken := 0 // how many of the resent have been taken back
 	for _, e := range events {
 		former := positions[e.ID]
 		e.NoteFormerPositions(former...)
@@ -93,11 +96,29 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 		seen := e.Seen
 		unnoted.Restate(&e)
 		sawResent := !slices.Equal(seen.All, e.Seen.All) || !slices.Equal(seen.Essential, e.Seen.Essential)
-		if len(former) > 0 && q.history.Opened(former[0].Term) && !sawResent { // or it would come before what it had seen
-			was := event.Entry{Event: e, Position: former[0]}
-			e.NotePlace(was.Listed())
+		if len(former) > 0 && q.history.Opened(former[0].Term) {
+			// Those must go back too, or it would come before what it had seen.
+			n, _ := slices.BinarySearchFunc(resent, former[0], event.Position.Compare)
+			if sawResent && n > taken && e.NoteFollows(lastOfEach(resent[max(taken-1, 0):n], void)) {
+				taken = n
+			}
+			if was := (event.Entry{Event: e, Position: former[0]}); !sawResent || n <= taken {
+				e.NotePlace(was.Listed())
+			}
 		}
 		stamp(e)
 	}
 	return nil
+}
+
+// lastOfEach gives the events at some void positions, in order. If they are too many for a note, it gives each boot's last.
+func lastOfEach(positions []event.Position, void map[event.Position]event.ID) (ids []event.ID) {
+	met := map[event.ID]bool{}
+	for _, at := range slices.Backward(positions) {
+		if id := void[at]; len(positions) <= event.MaxFollows || !met[id.OfBoot()] {
+			ids, met[id.OfBoot()] = append(ids, id), true
+		}
+	}
+	slices.Reverse(ids)
+	return ids
 }

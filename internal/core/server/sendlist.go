@@ -20,6 +20,7 @@ func (s *Server) sendLists() {
 	}
 	basis := s.reads.lister.Basis(s.clock.Present(), string(s.stateNow()), s.sharedVersion())
 	basis.Silences = s.silences(s.rollCall())
+	basis.Unsent = s.history.UnsentSum()
 	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {

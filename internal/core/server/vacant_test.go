@@ -100,3 +100,29 @@ func TestAReviewDoesNotChangeTheOrder(t *testing.T) {
 		t.Errorf("%s was safe before the other was written, and the history is %q", ids[0], history)
 	}
 }
+
+func TestAReviewKeepsTheOrderThoughAnEarlierWriteWasStampedAgain(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	night, day := s.phones[:3], s.phones[3:]
+	s.restart()
+	s.writeOneNote(night[1])
+	copied := night[1].Outbox()[0].Event
+	s.connect(night...)
+	s.run(2 * time.Second)
+	s.syncAll()
+	saved := s.writeOneNote(night[0])
+	s.run(2 * time.Second)
+	s.replaceAndRevoke(day)
+	check(t, s.server.ReceiveWrites(night[1].Key(), []event.Event{copied}, &server.ReceivedWrites{}))
+	s.writeOn(day, 1)
+	s.connect(night...)
+	s.run(3 * time.Second)
+	check(t, s.server.AcceptEvents(s.expectReview(1)))
+	for range 2 {
+		s.run(5 * time.Second)
+		if h := s.history(); len(h) != 3 || !strings.HasPrefix(h[0], copied.ID.String()) || !strings.HasPrefix(h[1], saved.String()) {
+			t.Errorf("%s and then %s were safe before the other was written, and the history is %q", copied.ID, saved, h)
+		}
+		s.replaceFor(s.phones...)
+	}
+}

@@ -22,6 +22,8 @@ type List struct {
 	Standing string
 	// Silences is the phones that may hold doses which the server lacks.
 	Silences []silence.Silence
+	// Unsent changes whenever the Unsent of any Chart may have.
+	Unsent uint64
 }
 
 // AskCharts asks for charts that are behind and that nobody has open.

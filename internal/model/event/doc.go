@@ -82,6 +82,8 @@
 //   - Tag 131 is its export did not give its `after`. Its value: 1.
 //   - Tag 132 is its author's `seen`, if a server has restated that. Its value: `spans` twice.
 //   - Tag 133 is an API write's token. Its value: the first 31 bits of the token's hash, and at least 2.
+//   - Tag 134 is events that a revoked server had stamped before it, and that have been stamped again since. Its value: as
+//     tag 1's, in their first order. Each is listed before the next, and the last before this event.
 //
 // The ids in tags 1 and 2 are edges. An author has seen a record if it has an edge to it, or if its `seen` has any position
 // that the record has held.

@@ -31,6 +31,7 @@ const (
 	TagLinkUnknown     Tag = 131 // the export that it came from did not give its After
 	TagSeenAsWritten   Tag = 132 // its author's Seen, if a server has restated that
 	TagToken           Tag = 133 // see Caller
+	TagFollows         Tag = 134 // events that a review has put back before it
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.

@@ -83,6 +83,21 @@ func (e *Event) LostBefore() (later ID, lost bool) {
 	return later, lost
 }
 
+// NoteFollows has some events listed before this one, in order. It reports whether there was room.
+func (e *Event) NoteFollows(ids []ID) bool {
+	var value []byte
+	for _, id := range ids {
+		value = AppendEdge(value, id)
+	}
+	return len(ids) <= MaxFollows && e.note(TagFollows, value)
+}
+
+// MaxFollows leaves room for an event's other notes.
+const MaxFollows = 64
+
+// Follows returns what NoteFollows recorded.
+func (e *Event) Follows() []ID { return slices.Collect(idsIn(e.Fields.Get(TagFollows))) }
+
 // Listed returns where the entry goes in history. A fold orders stamped entries by this, and by position where it is equal.
 func (e *Entry) Listed() Place {
 	if e.Moved != nil {

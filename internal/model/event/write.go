@@ -53,6 +53,8 @@ type Basis struct {
 	Superseded []ID
 	// Unstamped is the records that bear on the write and have no position yet, the most important first. They become edges.
 	Unstamped []ID
+	// Referred is the records that the body names, from an author who has no chart to tell whether they are stamped.
+	Referred []ID
 }
 
 // ErrTooDeep comes with the write that it refuses, for a reader of what an earlier release stored.

@@ -176,7 +176,7 @@ func (a *App) takeChart(chart phone.Chart) {
 	a.saving.fetched += len(chart.Entries)
 	if asked := a.answers[chart.Entity]; asked != nil && chart.Recent > 0 {
 		asked.standing = chart.Standing
-		asked.mayLack, asked.unsent = chart.MayLack, chart.Unsent
+		asked.mayLack, asked.unsent, asked.unsentThen = chart.MayLack, chart.Unsent, a.listed.unsent
 		asked.heard = time.Now()
 	}
 }

@@ -31,13 +31,14 @@ const (
 
 // An answer is the server's word on one chart. It holds while the list of charts in use keeps coming and the site stands as it did.
 type answer struct {
-	term     event.Term
-	site     string // its standing when the chart was asked for
-	asked    time.Time
-	heard    time.Time
-	standing string // the chart's own; empty until it has come
-	mayLack  bool
-	unsent   bool // as in wire.Chart
+	term       event.Term
+	site       string // its standing when the chart was asked for
+	asked      time.Time
+	heard      time.Time
+	standing   string // the chart's own; empty until it has come
+	mayLack    bool
+	unsent     bool   // as in wire.Chart
+	unsentThen uint64 // as in the last wire.List before it came
 }
 
 // fetch completes the charts that staff have open.
@@ -65,7 +66,7 @@ func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration
 		a.answers[entity] = last
 	}
 	// The site can fall short and be whole again between two syncs, so a doubt that no sync has shown may be over.
-	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsent
+	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsentThen != a.listed.unsent
 	final = last.standing != "" && !passing && a.listed.fresh() &&
 		!a.files().Card(entity).Owed && !a.files().Behind(entity)
 	if !final && time.Since(last.asked) >= period {

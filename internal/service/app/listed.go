@@ -19,6 +19,7 @@ type listed struct {
 	asked   time.Time
 	newest  *heardList // the last to come; the next is asked for as changes to it
 	adopted time.Time  // when the chart cache's list was asked for; zero if that was on another link
+	unsent  uint64     // as in the last wire.List
 }
 
 type heardList struct {
@@ -96,6 +97,7 @@ func (a *App) takeList() {
 
 // readList gives nil for changes that do not lead to a signed list, and has the whole list asked for next.
 func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
+	a.listed.unsent = answer.Unsent
 	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, standing: answer.Standing, asked: a.listed.asked, silences: answer.Silences}
 	if len(answer.Packed) == 0 {
 		return heard

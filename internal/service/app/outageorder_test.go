@@ -2,11 +2,14 @@ package app
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/english"
 )
 
 // wantHistory checks the order in which the server's whole history lists some writes.
@@ -75,4 +78,52 @@ func TestWritesThatARestoredPhoneLostAreListedBeforeItsLaterOnes(t *testing.T) {
 			w.wantHistory(written)
 		})
 	}
+}
+
+func TestAnAppLearnsThatAnEdgeOnAnotherChartHasMovedARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		s.write(patient("P-1"), "register", `{"ward":"A"}`)
+		a := s.enrol("amal", "A")
+		look := func() Chart {
+			for range 3 {
+				a.chartOf("P-1")
+				a.use(20*time.Second, onScreen)
+			}
+			return a.chartOf("P-1")
+		}
+		first := event.Event{ID: event.ID{Phone: 77, Boot: 1, Counter: 1}, Time: now()}
+		named := event.Event{ID: event.ID{Phone: 77, Boot: 1, Counter: 2}, Time: now()}
+		look()
+		s.stamp(event.Event{ID: event.ID{Phone: 78, Boot: 1, Counter: 1}, Time: now(), Fields: event.Write{Shown: []event.ID{named.ID}}.Fields()}, "P-2", "note", `{}`)
+		s.stamp(event.Event{ID: event.ID{Phone: 78, Boot: 1, Counter: 2}, Time: now()}, "P-1", "note", `{}`)
+		s.stamp(first, "P-1", "note", `{}`)
+		s.stamp(named, "P-2", "note", `{}`)
+		if timeline := look().Timeline; timeline[1].ID != first.ID {
+			t.Errorf("the app lists %v first", timeline[1].ID)
+		}
+	})
+}
+
+func TestAnAppSaysThatAChartMayLackAWriteUntilThatArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		s.write(patient("P-1"), "register", `{"ward":"A"}`)
+		a := s.enrol("amal", "A")
+		doubted := func() bool {
+			for range 3 {
+				a.chartOf("P-1")
+				a.use(20*time.Second, onScreen)
+			}
+			return strings.Contains(english.Of(a.chartOf("P-1").Lacks), "may belong to this chart")
+		}
+		before := doubted()
+		named := event.Event{ID: event.ID{Phone: 77, Boot: 1, Counter: 1}, Time: now()}
+		s.stamp(event.Event{ID: event.ID{Phone: 78, Boot: 1, Counter: 1}, Time: now(), Fields: event.Write{Shown: []event.ID{named.ID}}.Fields()}, "P-1", "note", `{}`)
+		meanwhile := doubted()
+		s.stamp(named, "P-1", "note", `{}`)
+		if after := doubted(); before || !meanwhile || after {
+			t.Errorf("in doubt before: %v; meanwhile: %v; afterwards: %v", before, meanwhile, after)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/outlet"
 	"lifeboat/internal/model/event"
@@ -72,6 +73,7 @@ func (d *Desk) take(line Line, p Phone) {
 	defer d.mu.Unlock()
 	var id event.ID
 	if err == nil {
+		w.Basis.Referred = clinic.Care{}.Refers(w.Kind, w.Body)
 		id, err = p.Write(w)
 	}
 	if err != nil {

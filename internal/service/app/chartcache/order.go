@@ -58,7 +58,7 @@ func Waited(e *event.Entry) bool {
 	return e.ID.Phone != 0 && e.Stamped*1000-e.Time >= leastWait
 }
 
-// Overtaken gives the last entry of a chart that may have been stamped after one of a later boot of its phone, if any was.
+// Overtaken gives the last entry of a chart that may have been stamped after one that it is listed before, if any was.
 // One that the server has placed counts too if there are several chains, since the others must be placed alike.
 func (c *Cache) Overtaken(chains []event.Entity) (last event.Position) {
 	var waited []*event.Entry
@@ -82,11 +82,21 @@ func (c *Cache) Overtaken(chains []event.Entity) (last event.Position) {
 			return first.ID.Boot != e.ID.Boot && first.Position.Before(e.Position) &&
 				(e.Time < first.Time || e.Time < (first.Stamped+1)*1000 && first.Stamped < e.Stamped)
 		}
-		if last.Before(e.Position) && slices.ContainsFunc(firsts[e.ID.Phone], overtook) {
+		if last.Before(e.Position) && (slices.ContainsFunc(firsts[e.ID.Phone], overtook) || c.mayBePulled(e, chains)) {
 			last = e.Position
 		}
 	}
 	return last
+}
+
+// mayBePulled reports whether an edge on some other chart could put an entry before another phone's, which was stamped while it
+// waited. The fold itself orders those that say that they had no server.
+func (c *Cache) mayBePulled(e *event.Entry, chains []event.Entity) bool {
+	meanwhile := func(other event.Entry) bool {
+		return other.ID.Phone != e.ID.Phone && other.Position.Before(e.Position) && e.Time < other.Stamped*1000 && !other.Fields.WrittenWhile(event.NoServer)
+	}
+	return !e.Fields.WrittenWhile(event.NoServer) &&
+		slices.ContainsFunc(chains, func(chain event.Entity) bool { return slices.ContainsFunc(c.stamps(chain), meanwhile) })
 }
 
 // firstOfEachBoot gives, by phone, each boot's first stamped entry in each of some chains.
