@@ -21,6 +21,10 @@ type boot struct {
 	loader    *loader
 }
 
+func (b *boot) at(counter uint32) event.ID {
+	return event.ID{Phone: b.id.Phone, Boot: b.id.Boot, Counter: counter}
+}
+
 // find gives the place of the stretch that has a counter, or where one would go.
 func (b *boot) find(counter uint32) (int, bool) {
 	i := sort.Search(len(b.stretches), func(i int) bool { return b.stretches[i].To >= counter })

@@ -23,7 +23,7 @@ func (x *Index) BranchesBeside(e *event.Event) (branches []Branch) {
 		last, linked := past[b.after.Boot]
 		if linked && b.after.Counter <= last || fromStart && b.beginsDisk() && !b.unlinked {
 			first := b.stretches[0]
-			branches = append(branches, Branch{event.ID{Phone: b.id.Phone, Boot: b.id.Boot, Counter: first.From}, first.Span.First()})
+			branches = append(branches, Branch{b.at(first.From), first.Span.First()})
 		}
 	}
 	return branches

@@ -15,7 +15,8 @@ import (
 type lane struct {
 	boot  event.ID
 	edges []edge // in order
-	reach uint32 // the highest counter at either end of any edge
+	// waiting is the causes with an end here that has no stamp.
+	waiting []Cause
 }
 
 // An edge leads from a counter of its own lane to one of another. A long outage has hundreds of thousands, so it is small.
@@ -62,28 +63,59 @@ func Causes(e *event.Event) (causes []Cause) {
 
 // AddCause needs neither event to have a stamp.
 func (x *Index) AddCause(c Cause) {
-	l, added := x.laneReaching(c.Later), edge{from: c.Later.Counter, to: c.Earlier.Counter, lane: x.laneReaching(c.Earlier)}
+	l, added := x.laneOf(c.Later), edge{from: c.Later.Counter, to: c.Earlier.Counter, lane: x.laneOf(c.Earlier)}
 	if i, known := slices.BinarySearchFunc(l.edges, added, edge.compare); !known {
 		l.edges = slices.Insert(l.edges, i, added)
-		x.pullsStale = true
+		x.pulling.unfollowed = append(x.pulling.unfollowed, c)
 	}
 }
 
-func (x *Index) laneReaching(id event.ID) *lane {
+func (x *Index) laneOf(id event.ID) *lane {
 	l := x.lanes[id.OfBoot()]
 	if l == nil {
 		l = &lane{boot: id.OfBoot()}
 		x.lanes[l.boot] = l
 	}
-	l.reach = max(l.reach, id.Counter)
 	return l
 }
 
-// noteStamped has the edges followed again if new stamps of a boot, from a counter on, could be at or before either end of one.
-func (x *Index) noteStamped(boot event.ID, from uint32) {
-	if l := x.lanes[boot]; l != nil && from <= l.reach {
-		x.pullsStale = true
+// wake has the causes that wait for a boot's events followed again.
+func (x *Index) wake(boot event.ID) {
+	if l := x.lanes[boot]; l != nil {
+		x.pulling.unfollowed, l.waiting = append(x.pulling.unfollowed, l.waiting...), nil
 	}
+}
+
+// noteDependents is for new stamps of a boot. Whatever names or follows those events may now have more to pull.
+func (x *Index) noteDependents(b *boot, s Stretch) {
+	if len(x.lanes) == 0 {
+		return
+	}
+	x.wake(b.id)
+	switch {
+	case b.id.Phone == 0:
+	case s.To < b.highest:
+		i, _ := b.find(s.To + 1)
+		x.pulling.unfollowed = append(x.pulling.unfollowed, Cause{b.at(max(s.To+1, b.stretches[i].From)), b.at(s.To)})
+	case !b.tip:
+		x.pulling.relinked[b.id] = true
+	}
+}
+
+// followLinks does the same for the boots that are linked to one which has grown, or whose links are new.
+func (x *Index) followLinks() {
+	for parent := range x.pulling.relinked {
+		for _, b := range x.byPhone[parent.Phone] {
+			if b.after.OfBoot() != parent {
+				continue
+			}
+			x.wake(b.id)
+			if last, has := x.lastUpTo(b.after); has && len(b.stretches) > 0 {
+				x.pulling.unfollowed = append(x.pulling.unfollowed, Cause{b.at(b.stretches[0].From), last})
+			}
+		}
+	}
+	clear(x.pulling.relinked)
 }
 
 // edgesFrom gives one event's edges.

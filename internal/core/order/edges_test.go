@@ -2,44 +2,72 @@ package order
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"lifeboat/internal/model/event"
 )
 
+// drawOutage gives some phones' writes in the order of their writing. They restart now and then, and name earlier writes, or
+// any at all if they forge. Half the draws are stamped phone by phone, and half in any order.
+func drawOutage(random *rand.Rand, forged bool) []event.Entry {
+	entries := make([]event.Entry, 40)
+	last := map[event.PhoneID]event.ID{}
+	for i := range entries {
+		e, phone := &entries[i], event.PhoneID(1+random.IntN(5))
+		if e.ID = last[phone]; e.ID.Counter == 0 || random.IntN(5) == 0 {
+			e.ID, e.After = event.ID{Phone: phone, Boot: uint64(i)}, e.ID
+		}
+		e.ID.Counter++
+		last[phone] = e.ID
+	}
+	for i := range entries {
+		known := entries[:i]
+		if forged && i%10 == 0 {
+			known = entries
+		}
+		for range min(random.IntN(3), len(known)) {
+			entries[i].Fields = entries[i].Fields.WithEdges(nil, append(entries[i].Fields.Shown(), known[random.IntN(len(known))].ID))
+		}
+	}
+	turns := random.Perm(len(entries))
+	if random.IntN(2) == 0 {
+		slices.SortFunc(turns, func(a, b int) int { return entries[a].ID.Compare(entries[b].ID) })
+	}
+	for seq, i := range turns {
+		entries[i].Position = event.Position{Term: event.NewTerm(1, 0), Seq: uint32(seq + 1)}
+	}
+	return entries
+}
+
+func listedIDs(o *Order, entries []event.Entry) (ids []event.ID) {
+	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b event.Entry) int { return o.Compare(a.Position, b.Position) }) {
+		ids = append(ids, e.ID)
+	}
+	return ids
+}
+
+func listedAtOnce(entries []event.Entry) []event.ID {
+	x := NewIndex()
+	for i := range entries {
+		x.AddEntry(&entries[i])
+	}
+	return listedIDs(x.Order(), entries)
+}
+
 func TestARecordIsListedAfterAllThatItsAuthorWasShown(t *testing.T) {
 	for seed := range uint64(300) {
-		random := rand.New(rand.NewPCG(seed, 1))
-		var entries []event.Entry
-		counters := map[event.PhoneID]uint32{}
-		for i := range 30 {
-			phone := event.PhoneID(1 + random.IntN(4))
-			counters[phone]++
-			e := event.Event{ID: event.ID{Phone: phone, Boot: 1, Counter: counters[phone]}}
-			if i > 0 && random.IntN(2) == 0 {
-				e.Fields = e.Fields.WithEdges(nil, []event.ID{entries[random.IntN(i)].ID})
-			}
-			entries = append(entries, event.Entry{Event: e})
-		}
-		at := map[event.ID]event.Position{}
-		for i, seq := range random.Perm(len(entries)) {
-			entries[i].Position = event.Position{Term: 1, Seq: uint32(seq + 1)}
-			at[entries[i].ID] = entries[i].Position
-		}
-		atOnce, piecemeal := NewIndex(), NewIndex()
-		for i, other := range random.Perm(len(entries)) {
-			atOnce.AddEntry(&entries[i])
-			piecemeal.AddEntry(&entries[other])
-			piecemeal.Order()
-		}
+		forged := seed%3 == 0
+		entries := drawOutage(rand.New(rand.NewPCG(seed, 1)), forged)
+		listed := listedAtOnce(entries)
+		last := map[event.PhoneID]event.ID{}
 		for _, e := range entries {
-			if atOnce.Order().Place(e.Position) != piecemeal.Order().Place(e.Position) {
-				t.Fatalf("seed %d: two servers disagree on the place of %v", seed, e.ID)
+			causes := []event.ID{last[e.ID.Phone]}
+			if last[e.ID.Phone] = e.ID; !forged {
+				causes = append(causes, e.Fields.Shown()...)
 			}
-			previous := e.ID
-			previous.Counter--
-			for _, cause := range append(e.Fields.Shown(), previous) {
-				if atOnce.Order().Compare(at[cause], e.Position) >= 0 {
+			for _, cause := range causes {
+				if slices.Index(listed, e.ID) < slices.Index(listed, cause) {
 					t.Fatalf("seed %d: %v is listed before %v", seed, e.ID, cause)
 				}
 			}
@@ -47,36 +75,43 @@ func TestARecordIsListedAfterAllThatItsAuthorWasShown(t *testing.T) {
 	}
 }
 
-func TestForgedRingsOfEdgesKeepEachPhonesOrder(t *testing.T) {
-	for seed := range uint64(300) {
-		random, x := rand.New(rand.NewPCG(seed, 2)), NewIndex()
-		id := func(n int) event.ID {
-			return event.ID{Phone: event.PhoneID(1 + n/8), Boot: 1, Counter: uint32(1 + n%8)}
-		}
-		at := func(n int) event.Position { return event.Position{Term: 1, Seq: uint32(n + 1)} }
-		for n := range 24 {
-			x.Add(id(n), at(n))
-			x.AddCause(Cause{id(n), id(random.IntN(24))})
-		}
-		for n := range 24 {
-			if n%8 > 0 && x.Order().Compare(at(n-1), at(n)) >= 0 {
-				t.Fatalf("seed %d: %v is listed before %v", seed, id(n), id(n-1))
+func TestEdgesGiveOneOrderHoweverTheirEntriesCome(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		entries := drawOutage(random, seed%3 == 0)
+		random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+		x := NewIndex()
+		for i := range entries {
+			earlier := x.Order()
+			was := listedIDs(earlier, entries[:i])
+			x.AddEntry(&entries[i])
+			if got, want := listedIDs(x.Order(), entries[:i+1]), listedAtOnce(entries[:i+1]); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: one by one they give\n%v, and at once\n%v", seed, got, want)
+			}
+			if !slices.Equal(was, listedIDs(earlier, entries[:i])) {
+				t.Fatalf("seed %d: an order has changed since it was given", seed)
 			}
 		}
 	}
 }
 
-// BenchmarkFollowingEdges orders a day with no server, stamped phone by phone, in which each write names a colleague's last.
+// BenchmarkFollowingEdges takes in a day with no server at six wards, phone by phone, and asks for the order after each batch.
 func BenchmarkFollowingEdges(b *testing.B) {
-	const phones, each = 180, 2200
-	random, x := rand.New(rand.NewPCG(1, 3)), NewIndex()
-	for n := range uint32(phones * each) {
-		id := event.ID{Phone: event.PhoneID(1 + n/each), Boot: 1, Counter: 1 + n%each}
-		x.Add(id, event.Position{Term: event.NewTerm(1, 0), Seq: n + 1})
-		x.AddCause(Cause{id, event.ID{Phone: event.PhoneID(1 + random.IntN(phones)), Boot: 1, Counter: id.Counter - 1}})
-	}
-	for b.Loop() {
-		x.pullsStale = true
-		x.Order()
+	const phones, ward, each = 180, 30, 2200
+	for name, batch := range map[string]uint32{"batches": 1100, "at once": phones * each} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				random, x := rand.New(rand.NewPCG(1, 3)), NewIndex()
+				for n := range uint32(phones * each) {
+					id := event.ID{Phone: event.PhoneID(1 + n/each), Boot: 1, Counter: 1 + n%each}
+					colleague := event.PhoneID(1 + n/each/ward*ward + random.Uint32N(ward))
+					x.Add(id, event.Position{Term: event.NewTerm(1, 0).WithPageSize(event.MaxPageSize), Seq: n + 1})
+					x.AddCause(Cause{id, event.ID{Phone: colleague, Boot: 1, Counter: id.Counter - 1}})
+					if (n+1)%batch == 0 {
+						x.Order()
+					}
+				}
+			}
+		})
 	}
 }

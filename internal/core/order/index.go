@@ -22,9 +22,8 @@ type Index struct {
 	recent   *boot
 	loader   loader
 
-	lanes      map[event.ID]*lane // by boot
-	pulls      pulls
-	pullsStale bool
+	lanes   map[event.ID]*lane // by boot
+	pulling pulling
 
 	skips      []Skip
 	skipsStale map[event.PhoneID]bool
@@ -42,7 +41,8 @@ func NewIndexOn(source Source) *Index {
 		loader: loader{source: source}, added: map[event.PhoneID]int{},
 		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, twice: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
-		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{}, lanes: map[event.ID]*lane{}, skipsStale: map[event.PhoneID]bool{},
+		unlinkedStamps: map[event.PhoneID]map[event.Position]unlinkedStamp{}, lanes: map[event.ID]*lane{},
+		pulling: newPulling(), skipsStale: map[event.PhoneID]bool{},
 	}
 }
 
@@ -84,7 +84,7 @@ func (x *Index) AddEntry(e *event.Entry) {
 // Add notes a stamp, in any order and any number of times.
 func (x *Index) Add(id event.ID, at event.Position) {
 	if x.addLone(id, at) {
-		x.noteStamped(id.OfBoot(), id.Counter)
+		x.wake(id.OfBoot())
 	} else {
 		x.addToBoot(id, at)
 	}
@@ -105,6 +105,7 @@ func (x *Index) addToBoot(id event.ID, at event.Position) {
 	default:
 		if at.Before(first) {
 			b.setFirst(id.Counter, at)
+			x.pulling.void = true
 		}
 		x.addSecond(id, first, at)
 	}
@@ -116,7 +117,7 @@ func (x *Index) noteAdded(b *boot, s Stretch) {
 	if s.From != b.highest+1 || s.Span.First().Before(b.latest) || !b.tip {
 		x.touch(b.id.Phone)
 	}
-	x.noteStamped(b.id, s.From)
+	x.noteDependents(b, s)
 	x.added[b.id.Phone]++
 	b.highest = max(b.highest, s.To)
 	if b.latest.Before(s.Span.Last()) {
@@ -142,7 +143,10 @@ func (x *Index) Link(id, after event.ID) {
 		b.unlinked = true
 		x.touch(id.Phone)
 	case after.Counter != 0 && after.Phone == id.Phone && b.after != after:
-		b.after = after
+		x.pulling.void = x.pulling.void || b.after.Counter != 0
+		if b.after = after; len(x.lanes) > 0 {
+			x.pulling.relinked[after.OfBoot()] = true
+		}
 		x.touch(id.Phone)
 	}
 }
@@ -198,17 +202,18 @@ func (x *Index) Order() *Order {
 	for phone := range x.dirty {
 		found := exceptionsOf(x.byPhone[phone], x.placements, ceilings(x.unlinkedStamps[phone], x.placements))
 		if !found.equal(x.found[phone]) {
+			x.pulling.void = x.pulling.void || !maps.Equal(found.moves, x.found[phone].moves)
 			x.found[phone] = found
 			x.frozen = nil
 			x.revision++
 		}
 	}
-	x.pullsStale = len(x.lanes) > 0 && (x.pullsStale || len(x.dirty) > 0 || x.frozen == nil)
 	clear(x.dirty)
 	if x.frozen == nil {
 		x.frozen = &Order{
 			Seconds: map[event.Position]bool{}, moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
 			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{}, Placements: slices.Clone(x.placements),
+			pulls: x.pulling.pulls,
 		}
 		for id := range x.twice {
 			stamps := x.Stamps(id)
@@ -227,22 +232,10 @@ func (x *Index) Order() *Order {
 			maps.Copy(x.frozen.roots, found.roots)
 		}
 	}
-	if x.pullsStale {
-		x.renewPulls()
+	if x.followCauses(x.frozen) {
+		x.revision++
+		x.frozen = new(*x.frozen)
+		x.frozen.pulls, x.frozen.Revision = x.pulling.pulls, x.revision
 	}
 	return x.frozen
-}
-
-// renewPulls gives the frozen order its pulls. That stays the same Order if it had them.
-func (x *Index) renewPulls() {
-	x.pullsStale = false
-	renewed := *x.frozen
-	renewed.pulls = pulls{}
-	if found := x.findPulls(&renewed); !found.equal(x.pulls) {
-		x.pulls = found
-		x.revision++
-	}
-	if renewed.pulls, renewed.Revision = x.pulls, x.revision; x.frozen.Revision != x.revision || !x.frozen.pulls.equal(x.pulls) {
-		x.frozen = &renewed
-	}
 }

@@ -75,7 +75,7 @@ func (all Placements) Between(after, through event.Place) (positions event.Spans
 func (x *Index) Place(id event.ID, at event.Position, place event.Place) {
 	if x.placements.Place(at) != place {
 		x.placements = x.placements.With(at, place)
-		x.frozen = nil
+		x.frozen, x.pulling.void = nil, true
 	}
 	if id.Phone != 0 {
 		x.boot(id).placed = true

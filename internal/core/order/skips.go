@@ -52,7 +52,7 @@ func (x *Index) skipsShownBy(b *boot) (skips []Skip) {
 		if i == 0 {
 			add(b.after, s.Span.First())
 		}
-		add(event.ID{Phone: b.id.Phone, Boot: b.id.Boot, Counter: max(s.From, 1) - 1}, s.Span.First())
+		add(b.at(max(s.From, 1)-1), s.Span.First())
 	}
 	return skips
 }

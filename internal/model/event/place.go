@@ -20,7 +20,10 @@ func PlaceAt(at Position) Place { return Place{Position: at, Rank: math.MaxUint6
 
 // Compare orders places.
 func (p Place) Compare(q Place) int {
-	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(q.Ahead, p.Ahead), cmp.Compare(p.Rank, q.Rank), cmp.Compare(q.Lead, p.Lead))
+	if p.Position != q.Position {
+		return p.Position.Compare(q.Position)
+	}
+	return cmp.Or(cmp.Compare(q.Ahead, p.Ahead), cmp.Compare(p.Rank, q.Rank), cmp.Compare(q.Lead, p.Lead))
 }
 
 // JustBefore is a place with no other between it and this one.
