@@ -129,6 +129,7 @@ func TestALateHandoverOrOrderIsNeverCurrentWithNoAlertAfterAnOldImport(t *testin
 		s.Write(1, key, kind, body, later)
 		s.Write(1, key, kind, body, earlier)
 		s.Entries[1].Time -= time.Hour.Milliseconds()
+		s.Entries[0].Time -= 2 * time.Hour.Milliseconds() // the clock was set back at the restart
 		s.Entries[0].After = s.Entries[1].ID
 		importAsNew(s, func(seq uint32) bool { return seq == 1 })
 		return s

@@ -32,7 +32,7 @@ func restartsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
 	raise(p.stays.Last().Records.Of(record.KindVitals), record.Remedies[record.AlertOrder], signFacts()...)
 	raise(p.stays.Last().Records.Of(record.KindRegister), phrase.Say("remedy.details"), givenOrCleared("complaint"), givenOrCleared("alias"))
 	for _, versions := range p.drugList().Versions() {
-		raise(versions, record.Remedies[record.AlertDuplicate], func(r *record.Record) string { return string(r.Body) })
+		raise(versions, phrase.Say("remedy.correct"), func(r *record.Record) string { return string(r.Body) })
 	}
 }
 
