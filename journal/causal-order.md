@@ -29,4 +29,8 @@ The price of so few edges is that a lost record breaks the chain: if C names onl
 ## Memory
 
 Most of an outage's records move. The first attempt kept a map entry for each, and an export read them all into memory. Now an edge takes 16 bytes and a move 8, and an export reads 32,768 at a time.
-The moves are worked out afresh whenever a named record arrives. Doing that piecemeal was not tried: two servers must reach one answer from pages that come in any order.
+
+## Time
+
+`BenchmarkFollowingEdges` has 396,000 edges, or about a day with no server. On a heavily loaded machine, following them all took 1 to 2 s. At first that was done after each of a backlog's 360 batches.
+Now only the anchors that new stamps reach are done again, and the whole backlog takes 6 s. `TestEdgesGiveOneOrderHoweverTheirEntriesCome` holds that to the answer from scratch.

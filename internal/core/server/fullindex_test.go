@@ -93,9 +93,9 @@ func TestFullPhonesKeepAnIndexWhileItsAuthorIsAwayThroughTwoServers(t *testing.T
 func TestFullPhonesKeepTheIndexOfAnOutsideWriteThatIsNeverSafe(t *testing.T) {
 	s := siteOfFullPhones(t)
 	send := func() {
-		for n := range 20 {
+		for n := range 150 {
 			body := fmt.Appendf(nil, `{"text":%q}`, strings.Repeat(fmt.Sprint(event.Digest([]byte{byte(n)})), 50))
-			must(s.server.Submit(fmt.Sprint("key-", n), event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: body}))
+			must(s.server.Submit(fmt.Sprint("key-", n), event.Write{Entities: []event.Entity{{Type: "patient", Key: fmt.Sprint("P-", n)}}, Kind: "note", Body: body}))
 			s.run(100 * time.Millisecond)
 		}
 	}
