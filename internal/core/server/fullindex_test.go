@@ -3,7 +3,6 @@ package server_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -94,13 +93,17 @@ func TestFullPhonesKeepTheIndexOfAnOutsideWriteThatIsNeverSafe(t *testing.T) {
 	s := siteOfFullPhones(t)
 	send := func() {
 		for n := range 150 {
-			body := fmt.Appendf(nil, `{"text":%q}`, strings.Repeat(fmt.Sprint(event.Digest([]byte{byte(n)})), 50))
+			body := fmt.Appendf(nil, `{"text":%q}`, event.Digest([]byte{byte(n)}))
 			must(s.server.Submit(fmt.Sprint("key-", n), event.Write{Entities: []event.Entity{{Type: "patient", Key: fmt.Sprint("P-", n)}}, Kind: "note", Body: body}))
-			s.run(100 * time.Millisecond)
 		}
+		s.run(time.Second)
 	}
 	send()
 	s.writeLater()
+	for range 10 {
+		s.writeOneNote(s.phones[0])
+		s.run(200 * time.Millisecond)
+	}
 	written := s.server.Status().Events
 	s.replace()
 	s.connect(s.phones...)
