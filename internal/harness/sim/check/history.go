@@ -90,16 +90,25 @@ func (r *Record) afterWhatWasSeen(history []event.Entry) error {
 	return nil
 }
 
-// byPosition checks that an event comes before a lower position only where a later event of its phone has that one.
+// byPosition checks that an event comes before a lower position only where a later event of its phone has that one,
+// or a review has taken it back.
 func (r *Record) byPosition(history []event.Entry) error {
 	for i := 1; i < len(history); i++ {
 		ahead := &history[i-1]
 		next := &history[i]
-		if at := r.listedAt(ahead); r.listedAt(next).Before(at) && !r.overtaken(r.writes[ahead.ID], at) {
+		if at := r.listedAt(ahead); r.listedAt(next).Before(at) && !r.overtaken(r.writes[ahead.ID], at) && !r.takenBack(history, ahead, next) {
 			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
 		}
 	}
 	return nil
+}
+
+// takenBack reports whether a review has put a resent write before another. It must truly have had an earlier stamp than that one.
+func (r *Record) takenBack(history []event.Entry, e, next *event.Entry) bool {
+	noted := slices.ContainsFunc(history, func(accepted event.Entry) bool { return slices.Contains(accepted.Follows(), e.ID) })
+	return noted && slices.ContainsFunc(r.writes[e.ID].stamps, func(was event.Position) bool {
+		return was != e.Position && slices.ContainsFunc(r.writes[next.ID].stamps, was.Before)
+	})
 }
 
 // listedAt is an entry's position or, if a review has put it back where it was, that earlier one. It must truly have had it.
