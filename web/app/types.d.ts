@@ -66,6 +66,9 @@ export interface Alert {
   remedy?: string;
   /** A danger to the patient, which only a decision acknowledges. */
   hazard?: boolean;
+  /** The blood unit whose chart has the same alert. */
+  unit?: string;
+  decision?: { by: string; text: string; time: number };
 }
 
 export type Place = { ward: string; bed?: string };
@@ -98,7 +101,7 @@ export interface Score {
 }
 
 /** A patient who is waiting for a bed, or for theatre. */
-export type Queued = DueRow["patient"] & { flag?: Score; since: number; text?: string };
+export type Queued = DueRow["patient"] & { since: number; text?: string };
 
 /** The whole site's queues and free beds. */
 export interface Overview {
@@ -123,7 +126,7 @@ export interface Flowsheet {
   vitals: Column[];
   fluids: Balance[];
   labs: Column[];
-  other_results: Line[];
+  other_results: Dated[];
   earlier: number;
 }
 
@@ -220,8 +223,8 @@ export interface Drawing {
 
 export interface Page {
   drawing: Drawing;
-  /** The records whose writer gave no PIN, at a site that lists its carers. */
-  without_pin?: string[];
+  /** Who gave and typed each record. */
+  signed: Record<string, string>;
   lacks: string;
   complete: boolean;
   earlier: number;
@@ -236,6 +239,8 @@ export interface Chart extends Page, Summary {
   orders: Order[];
   signs: { name: string; value: string; at: number; unlikely?: boolean }[];
   surgeries: Line[];
+  /** The packs and tourniquets that have been removed in this stay. */
+  taken_out?: Dated[];
   /** Soonest first. */
   tasks: Task[];
   /** The referral that the patient came with, and those of its orders that nobody here has decided about. */
@@ -263,7 +268,7 @@ export interface Task {
 }
 
 export type DueRow = Task & {
-  patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "place" | "home" | "claimed" | "claimed_beds">;
+  patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "flag" | "place" | "home" | "claimed" | "claimed_beds">;
 };
 
 export type Offer = { origin: string; text: string; body: Body };
@@ -326,6 +331,8 @@ export interface Label {
 }
 
 export interface Match {
+  left?: boolean;
+  discharged?: string;
   key: string;
   name: string;
   ward: string;
@@ -336,6 +343,7 @@ export interface Found {
   matches: Match[];
   more: number;
   exact: boolean;
+  twin?: string;
   units: Unit[];
 }
 

@@ -20,7 +20,7 @@ func Review(in *record.Inbox, k record.Knowledge, chart record.History, wristban
 	if len(transfusions) == 0 {
 		return nil, nil
 	}
-	v := review{in: in, units: map[string]*Unit{}, own: map[string]bool{}, raised: map[string]bool{}}
+	v := review{in: in, knowledge: k, counted: map[string]*record.Record{}, units: map[string]*Unit{}, own: map[string]bool{}, raised: map[string]bool{}}
 	v.groups = currentGroups(k, Groupings(chart)).Values(writtenGroup) // all of them, since one that is disputed may be the true one
 	for _, key := range wristbands {
 		v.own[record.KeyOf(key)] = true
@@ -48,6 +48,9 @@ type review struct {
 	own    map[string]bool  // the patient's wristbands
 	units  map[string]*Unit // by label, so that each donation is read once
 	raised map[string]bool  // the units that are known to be shared, or not to be
+
+	knowledge record.Knowledge
+	counted   map[string]*record.Record // the last transfusion of each unit whose volume counts
 }
 
 func (v review) unitsOf(transfusion *record.Record) (units []*Unit, _ error) {
@@ -87,6 +90,9 @@ func (v review) transfusion(r *record.Record, units []*Unit) {
 			}
 			v.shared(u)
 		}
+		if len(units) == 1 {
+			v.repeated(r, units[0])
+		}
 		v.raise(record.AlertMismatch, unsuited, r)
 		v.raise(record.AlertUnfit, unfit, r)
 		v.raise(record.AlertUnreceived, unchecked, r)
@@ -119,11 +125,17 @@ func (v review) shared(u *Unit) {
 	}
 	v.raised[u.Key] = true
 	if slices.ContainsFunc(u.Patients, func(key string) bool { return !v.own[record.KeyOf(key)] }) && len(u.Patients) > 1 {
-		v.in.RaiseHazard(record.AlertUnit, sharedHeadline(u.Key), record.History(u.Timeline).Of(record.KindTransfusion), recipient)
+		v.in.RaiseHazard(record.AlertUnit, u.sharedHeadline(), u.firstGiven, recipient).Unit = u.Key
 	}
 }
 
-func sharedHeadline(key string) phrase.Phrase { return phrase.Label("alert.sharedUnit", key) }
+// mostNamed is how many transfusions the alert of a shared unit names. Each of its patients has that alert.
+const mostNamed = 8
+
+func (u *Unit) sharedHeadline() phrase.Phrase {
+	count := phrase.When(len(u.Patients) > mostNamed, phrase.Say("alert.recipients", "count", len(u.Patients)))
+	return phrase.Join(" ", phrase.Label("alert.sharedUnit", u.Key), phrase.Bracketed(count))
+}
 
 func recipient(transfusion *record.Record) phrase.Phrase {
 	return phrase.Plain(transfusion.Key(record.PatientType))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 )
 
 // atTheDoor is how long before an arrival is recorded the new stay's care may have begun.
@@ -102,6 +103,12 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	at, bounds := c.bounds[r]
 	if !bounds {
 		at = sort.Search(len(periods)-1, func(i int) bool { return !c.isPast(r, periods[i].Discharge, periods[i+1].arrivals) })
+		// A return that is dated before a forgotten discharge takes no care from before the discharge that it does follow.
+		if at >= 2 && len(periods[at].arrivals) > 0 && len(periods[at-1].arrivals) == 0 {
+			if earlier := periods[at-2].Discharge; c.after(periods[at].arrivals[0], earlier) && !c.after(r, earlier) && !c.after(r, periods[at-1].Discharge) {
+				return c.periodByTime(r, periods[:at-1])
+			}
+		}
 	}
 	period := periods[at]
 	present := (showsPresence(r) || bounds && r.Kind != record.KindDischarge) && !c.followsDeath(r)
@@ -119,10 +126,13 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 
 // mayBeReturn reports whether care that is dated before a discharge may follow the patient's leaving, since the discharge
 // does not say when that was. It may if it is a move or a triage that was typed afterwards, or is on a wristband that was
-// never registered and that the discharge's author did not know of, after the stay had long been quiet.
+// never registered and that the discharge's author did not know of, after the stay had long been quiet. An urgent
+// triage there may be an arrival, so it is enough that the stay has no later care.
 func (c *Chart) mayBeReturn(r, discharge *record.Record) bool {
 	if len(c.Merges) > 0 && !c.placed[r.Band()] && !c.IsAbout(discharge, r.Band()) {
-		return discharge.Untimed() && r.CareTime() > c.lastCareBefore(discharge)+atTheDoor.Milliseconds()
+		urgent := r.Kind == record.KindTriage && (Category(r) == "red" || Category(r) == "yellow")
+		quiet := r.CareTime() - c.lastCareBefore(discharge)
+		return discharge.Untimed() && (quiet > atTheDoor.Milliseconds() || quiet >= 0 && urgent)
 	}
 	return (r.Kind == record.KindMove || r.Kind == record.KindTriage) && c.mayFollow(r, discharge)
 }
@@ -165,6 +175,9 @@ func showsPresence(r *record.Record) bool {
 	switch r.Kind {
 	case record.KindMove:
 		return !r.Missing && !isPlan(r)
+	case record.KindTask: // any other may be planned for a patient who has left
+		task := event.PlainName(r.Field("task"))
+		return (task == "tourniquet" || task == "packs") && r.Field("done") == ""
 	case record.KindTriage, record.KindVitals, record.KindOrder, record.KindDose, record.KindTransfusion, record.KindSurgery:
 		return !r.Missing && !r.Stops() && !r.NotDone() && r.Field("given") != "false" && r.Field("addendum_to") == ""
 	}

@@ -166,7 +166,10 @@ func (g *gatherer) line(r *record.Record) Line {
 	if record.OfFile(r.Origin()) {
 		origin = r.Origin()
 	}
-	return Line{Origin: origin, Kind: r.Kind, At: r.At(), By: by, Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body}
+	return Line{
+		Origin: origin, Kind: r.Kind, At: r.At(), By: by, Recorder: r.Recorder(), NoPIN: r.WithoutPIN(),
+		Site: r.Field(record.FieldOriginSite), Units: r.Units(), Body: r.Body,
+	}
 }
 
 // historyLine is line, but passes on a record that an earlier referral brought as that referral had it.
@@ -175,6 +178,9 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	if inner := r.Referred(); inner != nil {
 		line.Kind, line.Units, line.Body = inner.Kind, inner.Units(), inner.Body
 		line.Ends, line.Course = g.id.abroad(r.Field(record.FieldEnds)), g.id.abroad(r.Field(record.FieldCourse))
+	}
+	if r.Kind == record.KindTransfusion {
+		line.Body = g.withHazards(r)
 	}
 	if order := g.own[r.Ref("stop")]; order != nil && r.Stops() {
 		line.Ends, line.Course = g.id.original(order), g.id.abroad(order.Course())

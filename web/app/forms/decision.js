@@ -2,7 +2,7 @@
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { open } from "../navigation.js";
-import { button } from "../parts.js";
+import { careButton } from "../parts.js";
 import { required, text } from "./fields.js";
 import { formScreen } from "./form.js";
 /** @import { Alert } from "../types.js" */
@@ -14,9 +14,12 @@ function decisionForm(hazard) {
     kind: "acknowledge",
     heading: h("p", { class: "card" }, hazard.text, h("small", {}, hazard.entity.key)),
     fields: [h("p", {}, t("inbox.decide_hint")), text("decision", t("inbox.decision"), required)],
-    prepare: (body) => ({ body: { ...body, alert: hazard.id } }),
+    prepare: (body) => ({
+      body: { ...body, alert: hazard.id },
+      also: hazard.unit ? [{ type: "blood_unit", key: hazard.unit }] : [],
+    }),
   });
 }
 
 /** @param {Alert} hazard */
-export const decideButton = (hazard) => button(t("inbox.decide"), () => open(decisionForm(hazard)));
+export const decideButton = (hazard) => careButton(t("inbox.decide"), () => open(decisionForm(hazard)));

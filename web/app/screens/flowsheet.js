@@ -5,7 +5,7 @@ import { call } from "../engine.js";
 import { vitalsForm } from "../forms/care.js";
 import { fluidsForm, labsForm } from "../forms/measurements.js";
 import { open, refresh } from "../navigation.js";
-import { button, patientHeading } from "../parts.js";
+import { button, careButton, patientHeading } from "../parts.js";
 import { capital, when } from "../words.js";
 import { flagCard } from "./flag.js";
 import { vitalsPlots } from "./plot.js";
@@ -76,7 +76,7 @@ function labsGrid({ labs, other_results }) {
   const rows = tests.map((test) => ({ label: term("test", test), cells: panels.map((panel) => panel.get(test)) }));
   return [
     (labs.length > 0 || other_results.length === 0) && grid(times(labs), rows),
-    ...other_results.map(({ text, time }) => h("p", { class: "card" }, text, h("small", {}, when(time)))),
+    ...other_results.map(({ text, at }) => h("p", { class: "card" }, text, h("small", {}, when(at)))),
   ];
 }
 
@@ -100,9 +100,9 @@ export function flowsheetScreen(key) {
       h(
         "div",
         { class: "grid three" },
-        button(t("chart.vitals"), () => open(vitalsForm(chart))),
-        button(t("flowsheet.fluids"), () => open(fluidsForm(chart))),
-        button(t("flowsheet.labs"), () => open(labsForm(chart))),
+        careButton(t("chart.vitals"), () => open(vitalsForm(chart))),
+        careButton(t("flowsheet.fluids"), () => open(fluidsForm(chart))),
+        careButton(t("flowsheet.labs"), () => open(labsForm(chart))),
       ),
       h("h2", {}, t("flowsheet.vitals_heading")),
       vitalsGrid(vitals),
