@@ -136,6 +136,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.Store) error {
 	log := newLog(cmd)
 	desk := lines.NewDesk(cmd.OutOrStdout(), log)
+	desk.Refers = clinic.Care{}.Refers
 	others := &nearby.Network{
 		Site: engine.Status().Site, Key: engine.Key(), Powered: o.powered, NoMDNS: o.noMDNS, Log: log,
 		Port: cmp.Or(int(o.port), folder.PhonePort(o.dir)), OnPort: func(port int) { folder.NotePhonePort(o.dir, port) },

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"sync"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/outlet"
 	"lifeboat/internal/model/event"
@@ -37,6 +36,9 @@ type report struct {
 
 // A Desk matches the engine's notices to lines of input.
 type Desk struct {
+	// Refers, if set, gives the records that a body names.
+	Refers func(kind string, body []byte) []event.ID
+
 	out *outlet.Outlet
 	log *slog.Logger
 
@@ -73,7 +75,9 @@ func (d *Desk) take(line Line, p Phone) {
 	defer d.mu.Unlock()
 	var id event.ID
 	if err == nil {
-		w.Basis.Referred = clinic.Care{}.Refers(w.Kind, w.Body)
+		if d.Refers != nil {
+			w.Basis.Referred = d.Refers(w.Kind, w.Body)
+		}
 		id, err = p.Write(w)
 	}
 	if err != nil {
