@@ -88,7 +88,7 @@ func (l *List) inheritDoses() {
 func (o *order) waitedAfter(d *dose) (waited, known bool) {
 	if len(o.delays) > 0 {
 		if said, known := o.delays[d.record.Identity()]; known {
-			return said || o.replaces(d) && d.order.stoppedAt > o.Time && o.sharesRoute(d), true
+			return said || o.hasReplaced(d) && d.order.stoppedAt > o.Time && o.sharesRoute(d), true
 		}
 	}
 	for e, n := o.earlier, 0; e != nil && n < record.LeastReach; e, n = e.earlier, n+1 {
