@@ -197,3 +197,15 @@ func TestADoseWithheldUnderAnotherSitesSecondOrderPutsOffNothingHere(t *testing.
 	r.write(r.b, "P", "drug_dose", `{"order":"%s","given":false}`, evening)
 	r.a.expect("due", r.a.dueNow(r.send(r.b, "P", r.a)), true)
 }
+
+func TestAnOrderThatFHIRHasSinceEndedIsRaised(t *testing.T) {
+	const order = `{"resourceType":"MedicationRequest","id":"rx1","status":%q,"medicationCodeableConcept":{"text":"gentamicin"}}`
+	for status, want := range map[string]string{"stopped": "[referral]", "on-hold": "[referral]", "active": "[]"} {
+		r, _ := newRegion(t)
+		r.write(r.a, "P", "drug_order", order, "active")
+		r.continueOffer(r.b, r.send(r.a, "P", r.b))
+		r.write(r.a, "P", "drug_order", order, "active")
+		r.write(r.a, "P", "drug_order", order, status)
+		r.b.expect(status, r.b.alerts(r.send(r.a, "P", r.b)), want)
+	}
+}

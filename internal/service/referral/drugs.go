@@ -119,6 +119,19 @@ func (g *gatherer) hasEnded(p drugs.Prescription) bool {
 	return p.EndsAt != 0 && p.EndsAt <= g.Cover.Made
 }
 
+// endedBy gives the order that a record stops or, as its next version in FHIR, changes. It is nil if there is none.
+func (g *gatherer) endedBy(r *record.Record) *record.Record {
+	if r.Stops() {
+		return g.own[r.Ref("stop")]
+	}
+	for _, pair := range record.Tail(g.versions, record.LeastReach) {
+		if now := g.orders[r.ID]; pair[1].ID == r.ID && (now.Stopped || now.OnHold || now.Text != g.orders[pair[0].ID].Text) {
+			return g.own[pair[0].ID]
+		}
+	}
+	return nil
+}
+
 // passOnOffers offers what came with the patient, if nobody here has decided about it or ordered its drug.
 func (g *gatherer) passOnOffers() {
 	for _, offer := range undecided(g.patient) {

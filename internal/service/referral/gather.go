@@ -43,7 +43,7 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	if err != nil {
 		return Contents{}, err
 	}
-	g.drugs, g.orders = list, map[event.ID]drugs.Order{}
+	g.drugs, g.versions, g.orders = list, list.Versions(), map[event.ID]drugs.Order{}
 	g.addLetter()
 	g.addArrival()
 	g.addAllergies(records)
@@ -74,6 +74,7 @@ type gatherer struct {
 	patient   *clinic.Patient
 	drugs     *drugs.List
 	orders    map[event.ID]drugs.Order
+	versions  []record.History // see drugs.List.Versions
 	offered   []drugs.Order
 	own       map[event.ID]*record.Record // the records that may travel
 	doubted   map[event.ID]bool           // those that may be another patient's
@@ -188,7 +189,7 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	if r.Kind == record.KindTransfusion {
 		line.Body = g.withHazards(r)
 	}
-	if order := g.own[r.Ref("stop")]; order != nil && r.Stops() {
+	if order := g.endedBy(r); order != nil {
 		line.Ends, line.Course = g.id.original(order), g.id.abroad(g.orders[order.ID].Course())
 	} else if opener := g.own[r.Ref("done")]; opener != nil && r.Kind == record.KindTask {
 		line.Ends = g.id.original(opener) + "/" + tasks.KindOf(r)
