@@ -87,9 +87,9 @@ func (r *Record) Referred() *Record {
 }
 
 // heldElsewhere is Held for a copy that could replace or repeat an earlier record. What counts is what its author had seen
-// at the other site, and not what was on the chart of whoever took the file in.
+// at the other site, and not what was on the chart of whoever took the file in. An arrival in a ward is their own word.
 func (r *Record) heldElsewhere(earlier *Record) (held, applies bool) {
-	if r.Kind != earlier.Kind || r.Kind != KindTriage && r.Kind != KindDose && r.Kind != KindRegister || r.Origin() == "" || r.Origin() == earlier.Origin() {
+	if r.Kind != earlier.Kind || r.Kind != KindTriage && r.Kind != KindDose && r.Kind != KindRegister || r.Origin() == "" || r.Field("ward") != "" {
 		return false, false
 	}
 	return SiteOf(r.Origin()) == SiteOf(earlier.Origin()) || r.SawElsewhere(earlier.Identity()), true

@@ -52,18 +52,24 @@ func TestATransferTypedAfterTheReturnLeavesThePatientOnABoard(t *testing.T) {
 }
 
 func TestAFileThatTwoWardsTookInIsOnBothBoards(t *testing.T) {
-	r, _ := newRegion(t)
-	r.write(r.a, "P", "task", `{"task":"tourniquet"}`)
-	intake := r.b.plan(r.file(r.a, "P"))
-	r.b.Offline(1)
-	must(0, intake.Write("A", "", func(w event.Write) (event.ID, error) { return r.b.Write(2, "P", w.Kind, "%s", w.Body), nil }))
-	r.b.carryOut(intake, 1)
-	p := r.b.chart("P")
-	r.b.expect("boards, stays, tasks and alerts", []any{p.InWard("A"), p.InWard("B"), len(p.Stays), len(p.Open.Recorded), r.b.alerts("P")}, "[true true 1 1 [place]]")
-	r.write(r.b, "P", "move", `{"ward":"B"}`)
-	r.b.expect("alerts after a move", r.b.alerts("P"), "[]")
-	r.write(r.b, "P", "discharge", `{"outcome":"home","stay":"%s"}`, p.Stay)
-	r.b.expect("in care after a discharge", r.b.chart("P").InCare(), false)
+	for _, madeAgain := range []bool{false, true} {
+		r, _ := newRegion(t)
+		r.write(r.a, "P", "task", `{"task":"tourniquet"}`)
+		intake := r.b.plan(r.file(r.a, "P"))
+		second := intake
+		if madeAgain {
+			second = r.b.plan(r.file(r.a, "P"))
+		}
+		r.b.Offline(1)
+		must(0, intake.Write("A", "", func(w event.Write) (event.ID, error) { return r.b.Write(2, "P", w.Kind, "%s", w.Body), nil }))
+		r.b.carryOut(second, 1)
+		p := r.b.chart("P")
+		r.b.expect("boards, stays, tasks and alerts", []any{p.InWard("A"), p.InWard("B"), len(p.Stays), len(p.Open.Recorded), r.b.alerts("P")}, "[true true 1 1 [place]]")
+		r.write(r.b, "P", "move", `{"ward":"B"}`)
+		r.b.expect("alerts after a move", r.b.alerts("P"), "[]")
+		r.write(r.b, "P", "discharge", `{"outcome":"home","stay":"%s"}`, p.Stay)
+		r.b.expect("in care after a discharge", r.b.chart("P").InCare(), false)
+	}
 }
 
 func TestASendersFastClockPutsOffNoTask(t *testing.T) {
