@@ -43,6 +43,7 @@ func (l *List) fileDoses() {
 	for _, o := range l.orders {
 		o.lastUnnamed = lastUnnamed[o.drugKey]
 		if o.Shape == Infusion {
+			o.keepOwnRates()
 			o.doses = withReportedChanges(o.doses)
 		}
 	}

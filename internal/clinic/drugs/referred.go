@@ -64,7 +64,7 @@ func (l *List) inheritDoses() {
 		own := len(o.doses)
 		if o.earlier != nil && o.earlier.Stopped {
 			for _, d := range record.Tail(o.earlier.doses, record.LeastReach) {
-				if cmp.Or(d.record.Field(record.FieldCourse), o.course) == o.course { // any other was filed there by a guess
+				if !d.guessedFor(o) {
 					o.doses = append(o.doses, d)
 				}
 			}
@@ -80,6 +80,28 @@ func (l *List) inheritDoses() {
 		if len(o.doses) > own {
 			slices.SortFunc(o.doses, byGiving)
 			o.Completed = o.Shape == Once && slices.ContainsFunc(o.doses, func(d *dose) bool { return d.Given })
+		}
+	}
+}
+
+// guessedFor reports whether a dose came from another course than that of the order which it is filed under.
+func (d *dose) guessedFor(o *order) bool {
+	return cmp.Or(d.record.Field(record.FieldCourse), o.course) != o.course
+}
+
+// keepOwnRates has an infusion that staff typed here take no rate from another course, when they start it and give none.
+func (o *order) keepOwnRates() {
+	rate, guessed := o.Rate, false
+	for _, d := range o.doses {
+		switch {
+		case d.guessedFor(o):
+			guessed = true
+		case !d.Given:
+			rate = o.Rate
+		case d.Rate != "":
+			rate = d.Rate
+		case guessed && !o.continues():
+			d.Rate = rate
 		}
 	}
 }

@@ -105,14 +105,25 @@ func (g *gatherer) addOrders() {
 			g.lacksIf(o.UnknownWhy != drugs.WhyUnfiled && o.UnknownWhy != drugs.WhyClock && o.UnknownWhy != drugs.WhyReferred, LacksRecords)
 		}
 		line := g.line(g.own[o.ID])
-		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), map[string]bool{}
+		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), g.delaysOf(o)
 		line.Last = g.id.abroad(g.drugs.LastUnder(o.ID))
-		for dose, waited := range g.drugs.Delays(o.ID) {
-			line.Delays[g.id.abroad(dose.Identity())] = waited
-		}
 		g.Cover.Orders, g.offered = append(g.Cover.Orders, line), append(g.offered, o)
 	}
 	g.passOnOffers()
+}
+
+// delaysOf gives an order's Delays. A dose that is only there to read delays nothing, though it may count at the receiver.
+func (g *gatherer) delaysOf(o drugs.Order) map[string]bool {
+	delays, since := map[string]bool{}, g.Cover.Made-int64(o.EveryH*float64(time.Hour.Milliseconds()))
+	for _, r := range record.Tail(g.ofKind(record.KindDose).Of(record.KindReferred), mostSeen) {
+		if o.Shape == drugs.Scheduled && r.At() > since {
+			delays[g.id.abroad(r.Identity())] = false
+		}
+	}
+	for dose, waited := range g.drugs.Delays(o.ID) {
+		delays[g.id.abroad(dose.Identity())] = waited
+	}
+	return delays
 }
 
 func (g *gatherer) hasEnded(p drugs.Prescription) bool {
