@@ -39,7 +39,7 @@ func (h *History) showsBeginnings(term event.Term) bool {
 // Merge ends a pool, to which at least one phone must have been added. Each event counts once. Writes that
 // no server stamped come last, in a term of their own.
 func (p *Pool) Merge() (*History, error) {
-	coded := p.decodeShares()
+	coded, codedVoid := p.decodeShares()
 	p.applyRoster()
 	locked := p.addCarried()
 	site := history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
@@ -54,11 +54,11 @@ func (p *Pool) Merge() (*History, error) {
 		return nil, err
 	}
 	unread := coded.Union(p.encrypted)
-	p.extend(site, unread, doubtful)
+	p.extend(site, unread)
 	if err := p.glean(site); err != nil {
 		return nil, err
 	}
-	stamped := site.Stamped().Union(site.Unaccounted(unread))
+	stamped := site.Stamped().Union(site.Unaccounted(unread.Union(codedVoid)))
 	p.report.Missing = stamped.Minus(l.Held(stamped))
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0
@@ -90,18 +90,16 @@ func (p *Pool) Merge() (*History, error) {
 }
 
 // extend tells a history all that these phones would tell a server of what has been stamped.
-func (p *Pool) extend(site *history.History, unread event.Spans, forReview []event.Entry) {
+func (p *Pool) extend(site *history.History, unread event.Spans) {
 	site.Extend(site.Ledger.Known().Union(unread))
 	for _, r := range p.excluded {
 		site.ExtendOnClaim(event.Spans{r.Seal.Span()})
+		site.NoteInHand(r.Seal.Span()) // any of its void entries that lacks a body is listed by its id
 	}
 	for _, issue := range p.checkpoints {
 		if issue.Genuine(p.site, p.roster) {
 			site.ExtendOnWordOf(issue.Checkpoint.Name.Term, issue.Checkpoint.Covers)
 		}
-	}
-	for i := range forReview {
-		site.NoteInHand(forReview[i].Position.Span())
 	}
 }
 

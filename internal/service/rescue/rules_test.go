@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/run/runtest"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/model/event"
 )
 
@@ -25,10 +26,11 @@ func revokeServer(t *testing.T, site *runtest.Site, positions event.Spans, known
 }
 
 func TestARescueLacksWhateverAServerOfTheSamePhonesWould(t *testing.T) {
-	for _, sign := range []string{"a vouching", "an archive", "a checkpoint", "a void index"} {
+	for _, sign := range []string{"a vouching", "an archive", "a checkpoint", "a void index", "a void share"} {
 		site := runtest.NewSite(t, 1, "amal")
 		first, last := site.Stamp(site.Write(0, "a")), site.Stamp(site.Write(0, "b"))
 		both, runs := event.Spans{last.Seal.Span()}.FromStart(), []run.Run{first}
+		var shares []share.Share
 		var issues []checkpoint.Issue
 		switch server := site.Identity.Server; sign {
 		case "a vouching":
@@ -42,9 +44,13 @@ func TestARescueLacksWhateverAServerOfTheSamePhonesWould(t *testing.T) {
 		case "a void index":
 			revokeServer(t, site, event.Spans{first.Seal.Span()}, site.Roster.Vector())
 			runs = append(runs, last.Only(run.Index))
+		case "a void share":
+			revokeServer(t, site, event.Spans{first.Seal.Span()}, site.Roster.Vector())
+			signer := run.Signer{Term: last.Seal.Term, Secret: server.Secret}
+			shares = append(shares, share.NewCoder(last, share.Essentials).Share(site.Roster.Members()[0].Phone, 1, signer))
 		}
 		phone := phoneOf(site, 0, nil, runs...)
-		phone.Checkpoints = issues
+		phone.Checkpoints, phone.Shares = issues, shares
 		if got, _, _ := merge(t, phone); got.Missing.Len()+got.Unreviewed.Len() != 1 {
 			t.Errorf("with only %s to tell of the second write: %+v", sign, got)
 		}

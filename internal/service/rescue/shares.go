@@ -25,8 +25,8 @@ type owned struct {
 }
 
 // decodeShares turns the phones' symbols into runs, now that the roster is as full as it will be. It returns the
-// positions that the symbols prove to exist, whether or not they were enough.
-func (p *Pool) decodeShares() event.Spans {
+// positions that the symbols prove to exist, whether or not they were enough, and the void ones that they are of.
+func (p *Pool) decodeShares() (_, void event.Spans) {
 	byBlock := p.gatherShares()
 	blocks := slices.SortedFunc(maps.Keys(byBlock), share.Block.Compare)
 	runs := make([]run.Run, len(blocks))
@@ -49,6 +49,8 @@ func (p *Pool) decodeShares() event.Spans {
 		}
 		if len(proved) > 0 && p.provesPositions(proved[0].Share) {
 			exist = append(exist, block.Span)
+		} else if len(proved) > 0 {
+			void = void.Union(p.roster.Void().Within(block.Span))
 		}
 		if errors.Is(err, share.ErrTooFew) {
 			p.report.MorePhones = max(p.report.MorePhones, morePhones(proved))
@@ -69,7 +71,7 @@ func (p *Pool) decodeShares() event.Spans {
 		essentials[block.Seal] = r
 		p.runs[runstore.MarkOf(r)] = r
 	}
-	return event.SpansOf(exist...)
+	return event.SpansOf(exist...), void
 }
 
 func (p *Pool) provesPositions(proved share.Share) bool {
