@@ -64,7 +64,7 @@ func (s *scene) restart() {
 	s.server.kill()
 	s.server = s.serve("second", s.server.address(), "--copy", s.path("stick"))
 	if !s.isCut() {
-		s.server.await("caught-up", 1)
+		s.awaitRebuild()
 	}
 }
 

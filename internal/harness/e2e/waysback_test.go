@@ -22,6 +22,15 @@ var (
 // shows what each way gave before.
 func TestNoActClosesAWayBack(t *testing.T) {
 	t.Parallel()
+	crossWithWays(t, acts, false)
+}
+
+func TestNoActClosesAWayBackFromAGap(t *testing.T) {
+	t.Parallel()
+	crossWithWays(t, actsWithAGap, true)
+}
+
+func crossWithWays(t *testing.T, acts map[string][]func(*scene), gap bool) {
 	random := rand.New(rand.NewPCG(*waysSeed, 0))
 	for _, name := range slices.Sorted(maps.Keys(acts)) {
 		steps := acts[name]
@@ -37,7 +46,7 @@ func TestNoActClosesAWayBack(t *testing.T) {
 			}
 			t.Run(fmt.Sprintf("%s, %d of %d", name, finished, len(steps)), func(t *testing.T) {
 				t.Parallel()
-				s := newScene(t)
+				s := newScene(t, gap)
 				for _, step := range steps[:finished] {
 					step(s)
 				}
@@ -75,6 +84,7 @@ type scene struct {
 	*site
 	server    *server
 	stolenKey string
+	gap       bool
 	phones    map[string]*phone
 	cutAfter  time.Duration // how long the step that is cut may run; zero for the others
 
@@ -86,13 +96,20 @@ type scene struct {
 	kitCode  string
 }
 
-func newScene(t *testing.T) *scene {
+func newScene(t *testing.T, gap bool) *scene {
 	site, first := newSite(t)
-	s := &scene{site: site, server: first, stolenKey: first.ownKey(), standby: "standby", phones: map[string]*phone{}}
+	if gap {
+		first.stop()
+		first = site.serve("first", first.address(), "--rig", shortPageRig)
+	}
+	s := &scene{site: site, server: first, gap: gap, stolenKey: first.ownKey(), standby: "standby", phones: map[string]*phone{}}
 	for _, name := range everyPhone {
 		s.join(name)
 	}
 	s.prepareStandby(s.standby)
+	if gap {
+		s.fillVolume()
+	}
 	s.record("amal", savedByAll, "safe")
 	for _, name := range everyPhone {
 		eventually(t, name+" has the first record", func() bool { return strings.Contains(s.rescue(name), savedByAll) })
@@ -111,17 +128,25 @@ func newScene(t *testing.T) *scene {
 	s.destroyPhone(s.phones["locum"])
 	s.switchOff(nightPhones...)
 	s.writeAlone("reader", allergyTo(underReview))
+	if gap {
+		s.loseFirstPage()
+	}
 
 	check(t, os.Mkdir(s.path("stick"), 0o700))
 	s.server = s.blank("second", first.address(), "--copy", s.path("stick"))
 	s.switchOnPhones(awake...)
-	s.server.await("caught-up", 1)
+	s.awaitRebuild()
 	s.operate("role", "reader", "reader")
 	s.switchOnPhones("reader")
 	eventually(t, "a write is held", func() bool { return s.server.statusField("for_review").Int() == 1 })
 	s.server.awaitNothingPending()
 	s.server.awaitStickAsOfNow()
 	return s
+}
+
+func (s *scene) awaitRebuild() {
+	state := map[bool]string{false: "caught-up", true: "gaps"}[s.gap]
+	eventually(s.t, "the state is "+state, func() bool { return s.server.status().State == state })
 }
 
 func allergyTo(substance string) string {
@@ -181,6 +206,9 @@ func (s *scene) comeBack(way wayBack) {
 	lacked := slices.Clone(way.gives)
 	if way.hasAllTheDays {
 		lacked = append(lacked, s.added...)
+	}
+	if s.gap && !way.hasNoPhone {
+		lacked = append(lacked, inSnapshots)
 	}
 	defer func() {
 		if len(lacked) > 0 {

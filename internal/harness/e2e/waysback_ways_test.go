@@ -3,6 +3,8 @@ package e2e
 import (
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/storage/folder"
 )
 
@@ -11,28 +13,22 @@ type wayBack struct {
 	take          func(*scene) (read func() string)
 	gives         []string
 	hasAllTheDays bool // it has every phone that was awake, and so gives whatever was safe
+	hasNoPhone    bool // and so no snapshot
 }
 
 var everyRecord = []string{savedByAll, savedAtNight, copiedOnly, underReview}
 
 var waysBack = map[string]wayBack{
 	"all phones": {gives: everyRecord, hasAllTheDays: true, take: func(s *scene) func() string {
-		return s.rebuildFrom(everyPhone...).everything
+		return s.readerOf(s.rebuildFrom(everyPhone...))
 	}},
 	"two phones and a write-off": {gives: []string{savedByAll, savedAtNight}, take: func(s *scene) func() string {
-		third := s.rebuildFrom("bea", "noor")
-		return func() string {
-			for _, name := range third.status().Unheard {
-				_, _, _ = try("write-off", "phone", "--data", third.dir, name) // each is refused until the server is ready for it
-			}
-			_, _, _ = try("write-off", "gap", "--data", third.dir, "all")
-			return third.everything()
-		}
+		return s.rebuildFrom("bea", "noor").everythingAfterAWriteOff
 	}},
 	"holders alone": {gives: []string{savedByAll}, take: func(s *scene) func() string {
-		return s.rebuildFrom(holderPhones...).everything
+		return s.readerOf(s.rebuildFrom(holderPhones...))
 	}},
-	"the stick": {gives: []string{savedByAll, underReview}, take: func(s *scene) func() string {
+	"the stick": {gives: []string{savedByAll, underReview}, hasNoPhone: true, take: func(s *scene) func() string {
 		return s.blank("third", s.server.address(), "--copy", s.path("stick")).everything
 	}},
 	"a standby": {gives: everyRecord, hasAllTheDays: true, take: func(s *scene) func() string {
@@ -40,23 +36,26 @@ var waysBack = map[string]wayBack{
 			s.t.Skip("a change of kit revokes every standby, since the old kit's thief could have made it; it holds no record")
 		}
 		s.switchOnPhones(everyPhone...)
-		return s.switchOn(s.standby).everything
+		return s.readerOf(s.switchOn(s.standby))
 	}},
 	"handover files": {gives: everyRecord, hasAllTheDays: true, take: func(s *scene) func() string {
 		third := s.rebuildFrom()
 		for _, name := range s.unerased(everyPhone) {
 			run(s.t, "receive", "--data", third.dir, "--kit", s.kit, s.handOver(name))
 		}
-		return third.everything
+		return s.readerOf(third)
 	}},
 	"a rescue": {gives: everyRecord, hasAllTheDays: true, take: func(s *scene) func() string {
 		args := []string{"phone", "export", "--partial"}
+		if s.gap {
+			args = append(args, "--kit", s.kit) // nothing else opens a snapshot
+		}
 		for _, name := range s.unerased(everyPhone) {
 			args = append(args, s.path(name))
 		}
 		return s.importedAnew(run(s.t, args...)).everything
 	}},
-	"an archive": {gives: []string{savedByAll}, hasAllTheDays: true, take: func(s *scene) func() string {
+	"an archive": {gives: []string{savedByAll}, hasAllTheDays: true, hasNoPhone: true, take: func(s *scene) func() string {
 		archive := run(s.t, "export", "--partial", "--format", "archive", "--data", s.path("second"), "--kit", s.kit)
 		return func() string { return archive }
 	}},
@@ -88,4 +87,20 @@ func (s *server) everything() string {
 	held, _, _ := try("review", "list", "--data", s.dir)
 	history, _, _ := try("export", "--partial", "--data", s.dir)
 	return held + history
+}
+
+func (s *server) everythingAfterAWriteOff() string {
+	status, _, _ := try("status", "--json", "--data", s.dir) // each of these is refused until the server is ready for it
+	for _, name := range gjson.Get(status, "unheard").Array() {
+		_, _, _ = try("write-off", "phone", "--data", s.dir, name.String())
+	}
+	_, _, _ = try("write-off", "gap", "--data", s.dir, "all")
+	return s.everything()
+}
+
+func (s *scene) readerOf(at *server) func() string {
+	if s.gap {
+		return at.everythingAfterAWriteOff
+	}
+	return at.everything
 }
