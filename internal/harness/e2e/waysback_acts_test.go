@@ -118,8 +118,12 @@ func (s *scene) agreeToKit() {
 	}
 }
 
+func (s *scene) enlistStandby(name, kit string) {
+	s.runOrCut("standby", "--data", s.path(name), "--kit", kit, "--url", "https://"+lastingAddress(s.t), "--peer", s.server.url)
+}
+
 func (s *scene) prepareStandbyAgain() {
-	s.runOrCut("standby", "--data", s.path("new standby"), "--kit", s.path("new kit"), "--url", "https://"+lastingAddress(s.t))
+	s.enlistStandby("new standby", s.path("new kit"))
 	if s.cutAfter == 0 {
 		s.standby = "new standby"
 	}

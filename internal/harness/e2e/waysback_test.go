@@ -100,13 +100,13 @@ func newScene(t *testing.T, gap bool) *scene {
 	site, first := newSite(t)
 	if gap {
 		first.stop()
-		first = site.serve("first", first.address(), "--rig", shortPageRig)
+		first.process = site.serve("first", first.address(), "--rig", shortPageRig).process
 	}
 	s := &scene{site: site, server: first, gap: gap, stolenKey: first.ownKey(), standby: "standby", phones: map[string]*phone{}}
 	for _, name := range everyPhone {
 		s.join(name)
 	}
-	s.prepareStandby(s.standby)
+	s.enlistStandby(s.standby, s.kit)
 	if gap {
 		s.fillVolume()
 	}

@@ -34,8 +34,8 @@ var peerMutants = []storyMutant{
 		{"core/holders/release.go", "positions.Minus(unsafe(positions))", "positions"},
 	}},
 	{"a leaver erases what it carries", "copies-keep-a-leaver-that-cannot-read-them", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
-	{"a revoked author's carried writes are believed", "copies-of-a-revoked-author", "listed is 3", []edit{{"core/server/carried.go", "doubted := author.Revoked &&", "doubted := false &&"}}},
-	{"a revocation has no cut-off", "copies-of-a-revoked-author", "listed is 0", []edit{{"core/server/carried.go", "!author.Written.Has(e.ID)", "true"}}},
+	{"a revoked author's carried writes are believed", "copies-of-a-revoked-author", "listed is 3", []edit{{"format/roster/excluded.go", "return author.Revoked &&", "return false &&"}}},
+	{"a revocation has no cut-off", "copies-of-a-revoked-author", "listed is 0", []edit{{"format/roster/excluded.go", "!author.Written.Has(id)", "true"}}},
 	{"a carried write is stamped below what it had seen", "copies-follow-what-their-author-saw", check.ErrReordered.Error(), []edit{
 		{"core/server/carried.go", "s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential)", "false"},
 		{"core/mesh/view.go", "m.shareRoster(l)", ""}, // the live view would tell the holders of that term too
@@ -52,7 +52,7 @@ var peerMutants = []storyMutant{
 	{"a photo travels with the doses", "copies-many-photos-delay-no-dose", "copied is", []edit{{"core/phone/outbox.go", "o.largeIDs.Add(w.id)", ""}}},
 	{"photos may fill a holder", "copies-of-photos-leave-room-for-doses", "copied is", []edit{{"core/mesh/holder.go", "largeShare = 75", "largeShare = 100"}}},
 	{"a revoked holder taints what it carries", "copies-from-a-revoked-holder", "events is", []edit{
-		{"core/server/carried.go", "doubted := author.Revoked &&", "doubted := holder.Revoked || author.Revoked &&"},
+		{"format/roster/excluded.go", "return author.Revoked &&", "return bringer.Revoked || author.Revoked &&"},
 	}},
 	{"a carried write fills no hole", "copies-fill-the-hole-of-a-first-stamp", "events is", []edit{{"core/server/stamp.go", "s.rebuild.filler.Offer(at, nil, e)", ""}}},
 	{"a closing erases what a holder carries", "copies-outlive-a-closing", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
