@@ -20,6 +20,6 @@ Setting the two side by side showed seven more differences, which are gone too:
 
 **Not done.** Running a whole server inside the rescue would leave no second copy of any rule, but a server needs a certificate from the kit, which is what has been lost. The sorting of excluded runs is still the rescue's own, and it does not look for forged pages.
 
-**Tests.** `rescue/rules_test.go`, and the act "disown" in `e2e/waysback_test.go`.
+**Tests.** `rescue/rules_test.go`, and "revoke the server" with "a rescue" in `TestNoActClosesAWayBack`.
 
 **Cost.** 0.7.0 cannot read a new rescue file. Lines for review no longer have "after it was revoked" in their author.
