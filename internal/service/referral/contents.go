@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
@@ -45,6 +47,14 @@ type Cover struct {
 	Lacks       []string `json:"lacks,omitempty"`
 	// Orders were open at the sender. They are offered to the receiver's staff, who decide whether to continue each.
 	Orders []Line `json:"orders,omitempty"`
+	// Hazards are those of transfusions that nobody has decided about.
+	Hazards []Hazard `json:"hazards,omitempty"`
+}
+
+// A Hazard gives the kind of an alert, and the Origin of the transfusion that it is about.
+type Hazard struct {
+	Origin string `json:"origin"`
+	Kind   string `json:"kind"`
 }
 
 // Contents is all that a file holds.
@@ -85,6 +95,10 @@ type Line struct {
 	Ends string `json:"ends,omitempty"`
 	// Course is the Origin of the first order of those that an order, a dose or a stop belongs with.
 	Course string `json:"course,omitempty"`
+	// Last is the Origin of an order's last dose, given or withheld.
+	Last string `json:"last,omitempty"`
+	// Delays says whether an order waited after each of its drug's last doses, by their Origins.
+	Delays map[string]bool `json:"delays,omitempty"`
 	// Saw has the Origins of the last registrations, triages or doses that the author of one had seen.
 	Saw []string `json:"saw,omitempty"`
 }
@@ -104,15 +118,26 @@ func bodyOf(all fields) json.RawMessage {
 	return body
 }
 
+// withField gives a body with one more field.
+func withField(body json.RawMessage, name string, value any) json.RawMessage {
+	all := fields{}
+	for name, value := range gjson.ParseBytes(body).Map() {
+		all[name] = json.RawMessage(value.Raw)
+	}
+	all[name] = value
+	return bodyOf(all)
+}
+
 // Says puts a cover in words: who signed it, whether it is complete, and what its letter says.
 func (c Cover) Says() phrase.Phrase {
 	body, _ := json.Marshal(c) // it has only texts, numbers and valid JSON
 	return clinic.Describe(record.Draft(record.KindReferralReceived, body))
 }
 
-// OrderInWords puts one of a cover's Orders in words.
-func (l Line) OrderInWords() phrase.Phrase {
-	r := record.Draft(record.KindOrder, l.Body)
+// offerInWords puts one of a cover's Orders in words.
+func offerInWords(r *record.Record) phrase.Phrase {
 	state := phrase.Join(phrase.Colon, phrase.Label("referral.state", r.Field("state")), r.Field("reason"))
-	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(state))
+	remarks := phrase.Join(phrase.Semicolon, state, phrase.When(r.Field(record.FieldDoubt) != "", phrase.Say("referral.doubted")),
+		phrase.Label("referral.passedOn", r.Field(record.FieldOriginSite)))
+	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(remarks))
 }
