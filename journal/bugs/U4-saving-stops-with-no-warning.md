@@ -26,3 +26,5 @@ Ten phones of 100 kB, in kB of history. Saving is tried a page of 14 kB at a tim
 now asks for two thirds: with budgets this small the estimate is about a quarter too high with no tablet at all. The warning comes at half.
 
 **Cost.** A site with one or two large devices now keeps the same reserve for repairs as any other, so it may stop a little sooner.
+
+**A slip.** The new test first overwrote a file with three older ones, among them that of the warning at half. A second reader noticed. They are back, and pass unchanged.

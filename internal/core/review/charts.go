@@ -7,32 +7,81 @@ import (
 
 	"lifeboat/internal/format/held"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/silence"
+	"lifeboat/internal/model/trust"
 )
 
 // mostCharts bounds the list of charts, which every open app is sent every few seconds.
 const mostCharts = 64
 
-// A sighting is what is remembered of a held event, so that it is read only once.
+// A sighting is what is remembered of held events, so that each is read only once.
 type sighting struct {
-	charts []event.Entity
-	first  int64 // the site's time
+	_      struct{} `cbor:",toarray"`
+	Charts []event.Entity
+	First  int64 // the site's time
+}
+
+func (q *Queue) sightingOf(id event.ID, now int64) sighting {
+	seen, known := q.sightings[id]
+	if !known {
+		e, err := held.Read(q.store, held.Key(id))
+		if seen = (sighting{Charts: e.Entities, First: now}); err != nil {
+			seen.Charts = []event.Entity{silence.AnyChart}
+		}
+		q.sightings[id] = seen
+	}
+	return seen
+}
+
+// A KeyRing has the keys of roster.Change.HeldCharts, with that of the kit in force first.
+type KeyRing []trust.SharedKey
+
+// SealCharts names the charts of some held events for the roster, since a replacement may never get the events.
+func (q *Queue) SealCharts(ids []event.ID, now int64, keys KeyRing) []byte {
+	all := sighting{First: now}
+	for _, id := range ids {
+		for _, chart := range q.sightingOf(id, now).Charts {
+			if len(all.Charts) <= mostCharts && !slices.Contains(all.Charts, chart) {
+				all.Charts = append(all.Charts, chart)
+			}
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return keys[0].Encrypt(nil, pack.Encode(all))
+}
+
+// allSightings covers the events that are held here, and those that an earlier server held until their phones are written off.
+func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
+	members := q.history.Roster
+	for _, id := range slices.DeleteFunc(q.IDs(), members.Rejected) {
+		all = append(all, q.sightingOf(id, now))
+	}
+	opened := map[string]bool{"": true}
+	for _, id := range slices.DeleteFunc(slices.DeleteFunc(q.lackedIDs(), members.Rejected), members.Accepted) {
+		box := members.HeldCharts(id)
+		if opened[string(box)] || members.Author(id.Phone).WrittenOff {
+			continue
+		}
+		opened[string(box)] = true
+		for _, key := range keys {
+			var seen sighting
+			if plain, ok := key.Decrypt(box); ok && pack.Decode(plain, &seen) == nil {
+				all = append(all, seen)
+			}
+		}
+	}
+	return all
 }
 
 // Silences names the charts that lack an event because it awaits review. It is given the site's time.
-func (q *Queue) Silences(now int64) (all []silence.Silence) {
+func (q *Queue) Silences(now int64, keys KeyRing) (all []silence.Silence) {
 	latest := map[event.Entity]int64{}
-	for _, id := range slices.DeleteFunc(q.IDs(), q.history.Roster.Rejected) {
-		seen, known := q.sightings[id]
-		if !known {
-			e, err := held.Read(q.store, held.Key(id))
-			if seen = (sighting{e.Entities, now}); err != nil {
-				seen.charts = []event.Entity{silence.AnyChart}
-			}
-			q.sightings[id] = seen
-		}
-		for _, chart := range seen.charts {
-			latest[chart] = max(latest[chart], seen.first)
+	for _, seen := range q.allSightings(now, keys) {
+		for _, chart := range seen.Charts {
+			latest[chart] = max(latest[chart], seen.First)
 		}
 	}
 	if len(latest) > mostCharts {

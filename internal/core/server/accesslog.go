@@ -14,8 +14,10 @@ import (
 
 func (s *Server) loadAccessLog() {
 	var keys []trust.SharedKey
+	s.heldChartKeys = nil
 	for _, dealer := range s.cfg.Dealer.WithEarlier() {
 		keys = append(keys, dealer.LogKey())
+		s.heldChartKeys = append(s.heldChartKeys, dealer.LogKey().Derive('H', nil))
 	}
 	s.accessLog = auditing.New(s.store, s.clients, s.clock, keys)
 }

@@ -52,14 +52,15 @@ type memory struct {
 	// inherited is the highest term that was on the disk or that a client has brought.
 	inherited event.Term
 
-	members   memberParts
-	air       airParts
-	writes    writeParts
-	rebuild   rebuildParts
-	directory directoryParts
-	upkeep    upkeepParts
-	reads     readParts
-	accessLog *auditing.Log
+	members       memberParts
+	air           airParts
+	writes        writeParts
+	rebuild       rebuildParts
+	directory     directoryParts
+	upkeep        upkeepParts
+	reads         readParts
+	accessLog     *auditing.Log
+	heldChartKeys review.KeyRing
 
 	wasWorking bool          // what working said at the last Drain; to ask again for each ping would visit every waiting outbox
 	workedAt   time.Duration // when that was last so

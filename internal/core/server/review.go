@@ -62,7 +62,8 @@ func (s *Server) listReview() {
 		return
 	}
 	if fresh := s.rebuild.review.TakeUnlisted(); len(fresh) > 0 {
-		_ = s.announce(roster.Change{Review: &roster.Review{Events: fresh}}) // the term is open, so it cannot fail
+		charts := s.rebuild.review.SealCharts(fresh, s.clock.Believed(), s.heldChartKeys)
+		_ = s.announce(roster.Change{Review: &roster.Review{Events: fresh}, HeldCharts: charts}) // the term is open, so it cannot fail
 	}
 }
 

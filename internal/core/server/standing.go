@@ -85,5 +85,5 @@ func (s *Server) shown(standing Standing) Standing {
 
 // silences is all that may hide a dose from a chart: silent phones, and records that await review.
 func (s *Server) silences(roll rollcall.Result) []silence.Silence {
-	return append(s.roll.Silences(roll), s.rebuild.review.Silences(s.clock.Believed())...)
+	return append(s.roll.Silences(roll), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
 }

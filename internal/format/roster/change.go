@@ -27,6 +27,8 @@ type Change struct {
 	Token        *Token        `cbor:"21,keyasint,omitempty"`
 	Review       *Review       `cbor:"22,keyasint,omitempty"`
 	Cancel       *Cancellation `cbor:"23,keyasint,omitempty"`
+	// HeldCharts goes with a Review of events that wait. It names their charts, and only a server can decrypt it.
+	HeldCharts []byte `cbor:"218,keyasint,omitempty"`
 	// BeganSmall is the founder's note that the site made its first record with fewer than three phones.
 	BeganSmall bool `cbor:"24,keyasint,omitempty"`
 	// Retire names a phone whose user is leaving. Nothing rests on it from then on.

@@ -56,22 +56,24 @@ type Act struct {
 
 // decisions is what operators have decided, apart from who is on the roll call.
 type decisions struct {
-	acts      []Act
-	tokens    map[event.Hash]Token
-	reviewed  map[event.ID]bool // true once accepted
-	rejected  map[event.ID]bool
-	flagged   map[event.ID]bool
-	doubted   event.Spans
-	cancelled map[SlipID]bool
-	renewals  map[string][]Moment // by name
-	signOuts  map[string][]int64
-	signIns   []SignIn
+	acts       []Act
+	tokens     map[event.Hash]Token
+	reviewed   map[event.ID]bool // true once accepted
+	heldCharts map[event.ID][]byte
+	rejected   map[event.ID]bool
+	flagged    map[event.ID]bool
+	doubted    event.Spans
+	cancelled  map[SlipID]bool
+	renewals   map[string][]Moment // by name
+	signOuts   map[string][]int64
+	signIns    []SignIn
 }
 
 func (d *decisions) apply(at event.Position, c Change) {
 	if d.tokens == nil {
 		d.tokens = map[event.Hash]Token{}
 		d.reviewed = map[event.ID]bool{}
+		d.heldCharts = map[event.ID][]byte{}
 		d.rejected = map[event.ID]bool{}
 		d.flagged = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
@@ -108,6 +110,9 @@ func (d *decisions) apply(at event.Position, c Change) {
 	if c.Review != nil {
 		for _, id := range c.Review.Events {
 			d.reviewed[id] = d.reviewed[id] || c.Review.Accepted
+			if c.HeldCharts != nil {
+				d.heldCharts[id] = c.HeldCharts
+			}
 		}
 	}
 }
@@ -139,6 +144,9 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
+
+// HeldCharts is those of the change that listed an event for review. Releases up to 0.7.0 gave none.
+func (r *Roster) HeldCharts(id event.ID) []byte { return r.heldCharts[id] }
 
 // Rejected reports whether an operator has rejected an event, and none has accepted it. An acceptance prevails
 // whichever came first, since it has put the event in the history.

@@ -73,6 +73,8 @@
 //   - Key 241, carers: `[[name, salt, hash, removed]…]`. The hash of a PIN is 16 bytes of PBKDF2 with HMAC-SHA-256, in 10,000
 //     rounds.
 //   - Key 242, keys of restricted notes: `[[a note's salt or null, key]…]`.
+//   - Key 218, beside events that await review: `[their charts, when they were held]`, in a box under HMAC(the access
+//     log's key, `H`).
 //   - Key 244, how far a term's access log has come: `[term, entries]`. Beside an opening, that log ended there.
 //   - Key 111, a browser's sign-in, before its first write: `[SHA-256 of the secret, name, the records of the sign-outs that
 //     its server knew of, its time if that server had no roster then or else 0]`.

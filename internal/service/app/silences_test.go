@@ -409,6 +409,27 @@ func TestADoseThatAwaitsReviewKeepsItsChartInDoubtUntilItIsRejected(t *testing.T
 	})
 }
 
+func TestAReplacementKnowsWhichChartsAwaitedReview(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.bea.write("P-9", "register", `"body":{"name":"Other","ward":"A"}`)
+		w.do(func(srv *server.Server) { must(0, srv.Revoke("amal")) })
+		w.amal.write("P-1", "drug_dose", `"body":{"drug":"morphine"}`)
+		w.work(time.Minute)
+		w.amal.Close()
+		w.replace()
+		w.bea.use(2*time.Minute, onScreen)
+		for key, awaits := range map[string]bool{"P-1": true, "P-9": false} {
+			if said := english.Of(w.bea.chartOf(key).Lacks); strings.Contains(said, "await review") != awaits {
+				t.Errorf("%s says %q", key, said)
+			}
+		}
+		w.bea.wantDue(drugs.DueUnknown)
+		w.do(func(srv *server.Server) { must(0, srv.WriteOffPhone("amal", true)) })
+		w.bea.use(time.Minute, onScreen)
+		w.bea.wantDue(drugs.DueYes)
+	})
+}
+
 func TestChangingAnOrdersAmountEndsNoDoubt(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
 		w.fitRadio(&w.amal).setReach(false)
