@@ -21,6 +21,7 @@ import (
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/english"
 )
@@ -411,6 +412,9 @@ func TestADoseThatAwaitsReviewKeepsItsChartInDoubtUntilItIsRejected(t *testing.T
 
 func TestAReplacementKnowsWhichChartsAwaitedReview(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
+		w.cfg.Dealer = unlock.NewDealer([32]byte{1})
+		w.replace()
+		w.work(time.Minute)
 		w.bea.write("P-9", "register", `"body":{"name":"Other","ward":"A"}`)
 		w.do(func(srv *server.Server) { must(0, srv.Revoke("amal")) })
 		w.amal.write("P-1", "drug_dose", `"body":{"drug":"morphine"}`)
