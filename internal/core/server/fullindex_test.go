@@ -72,6 +72,47 @@ func TestFullPhonesKeepTheIndexOfWritesWhoseReceiptWasLost(t *testing.T) {
 	}
 }
 
+func TestFullPhonesKeepAnIndexWhileItsAuthorIsAwayThroughTwoServers(t *testing.T) {
+	s := siteOfFullPhones(t)
+	s.stampWithNoReceipt(s.phones[0], 100)
+	s.writeLater()
+	written := s.server.Status().Events + 30
+	s.replace()
+	s.connect(s.phones[1:]...)
+	s.run(time.Minute)
+	s.writeLater()
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Minute)
+	if st := s.expect(server.Whole, written); st.Positions != written {
+		t.Errorf("%d writes have %d positions", written, st.Positions)
+	}
+}
+
+func TestFullPhonesKeepTheIndexOfAnOutsideWriteThatIsNeverSafe(t *testing.T) {
+	s := siteOfFullPhones(t)
+	send := func() {
+		for n := range 150 {
+			body := fmt.Appendf(nil, `{"text":%q}`, event.Digest([]byte{byte(n)}))
+			must(s.server.Submit(fmt.Sprint("key-", n), event.Write{Entities: []event.Entity{{Type: "patient", Key: fmt.Sprint("P-", n)}}, Kind: "note", Body: body}))
+		}
+		s.run(time.Second)
+	}
+	send()
+	s.writeLater()
+	for range 10 {
+		s.writeOneNote(s.phones[0])
+		s.run(200 * time.Millisecond)
+	}
+	written := s.server.Status().Events
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Minute)
+	send()
+	s.run(time.Minute)
+	s.expect(server.Whole, written)
+}
+
 func TestFullPhonesDropAnIndexOnceItsAuthorHasTheReceipt(t *testing.T) {
 	s := siteOfFullPhones(t)
 	s.stampWithNoReceipt(s.phones[0], 100)
