@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -21,10 +22,11 @@ var ErrSnapshotDiffers = errors.New("a snapshot that charts were served from doe
 
 // A Consultant has the volumes and the snapshot that a rebuilding server has taken from phones.
 type Consultant struct {
-	history   *history.History
-	offers    *Offers
-	trove     *Trove
-	unpacking int // how many answers are being decoded
+	history     *history.History
+	offers      *Offers
+	trove       *Trove
+	unpacking   int // how many answers are being decoded
+	beganBehind bool
 	consulted
 }
 
@@ -46,7 +48,7 @@ type Survey struct {
 
 // NewConsultant starts from the snapshot that was taken before a restart, if there is one.
 func NewConsultant(h *history.History, offers *Offers, trove *Trove) *Consultant {
-	c := &Consultant{history: h, offers: offers, trove: trove}
+	c := &Consultant{history: h, offers: offers, trove: trove, beganBehind: h.Ledger.Queued() >= snapshotWorth}
 	c.reconsider()
 	return c
 }
@@ -91,7 +93,7 @@ func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (be
 		c.reconsider()
 	}
 	have := c.taken.Plus(coming)
-	unlisted := h.Extent.Minus(h.Ledger.Known()).Minus(h.Runs.Holdings().Index).Minus(have.Volumes)
+	unlisted := h.Extent.Minus(h.Ledger.Known()).Minus(c.soonDecoded().Index).Minus(have.Volumes)
 	lacking := c.withoutEssentials()
 	worthTaking := func(snapshot event.Spans) bool {
 		pages := pagesUpTo(lacking, snapshot[0])
@@ -135,10 +137,19 @@ func compareOffers(a, b directory.Holding) int {
 	)
 }
 
+// soonDecoded is what is stored and needs no guide. That is nothing if the server began with much to decode, as a spare
+// does, or one that has lost its decoded pages.
+func (c *Consultant) soonDecoded() runstore.Holdings {
+	if c.beganBehind {
+		return runstore.Holdings{}
+	}
+	return c.history.Runs.Holdings()
+}
+
 // withoutEssentials is the pages whose essentials have not all come.
 func (c *Consultant) withoutEssentials() (pages event.Spans) {
 	h := c.history
-	for piece := range h.Extent.Minus(h.Runs.Holdings().Essential).ByPage() {
+	for piece := range h.Extent.Minus(c.soonDecoded().Essential).ByPage() {
 		if !h.Ledger.Page(piece.Page()).Essential.Covers(piece) {
 			pages = pages.Extend(piece)
 		}

@@ -217,7 +217,7 @@ func (c listedCharts) History() census.History { return c.s.historyNow() }
 // their essentials. A chart in the snapshot needs none of its old pages, unless it is still wanted once the others in
 // use have theirs.
 func (s *Server) Hurry(entity event.Entity, whole bool) {
-	if !s.rebuild.planner.Busy() {
+	if !s.rebuild.planner.Busy() && s.ledger.Queued() == 0 {
 		return
 	}
 	guide := s.directory.consultant.Guide()

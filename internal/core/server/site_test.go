@@ -40,6 +40,9 @@ type site struct {
 	slow *phone.Phone
 	// afterJob sees the server between a job and the next Drain, as a host's reader may.
 	afterJob func()
+	// jobsInATick, if set, makes the server's workers slow.
+	jobsInATick, jobsDone int
+	jobs                  []server.Job
 }
 
 func must[T any](v T, err error) T {
@@ -103,6 +106,7 @@ func (s *site) connect(phones ...*phone.Phone) {
 func (s *site) run(d time.Duration) {
 	for end := s.now.Mono + d; s.now.Mono < end; s.now.Mono, s.now.Wall = s.now.Mono+20*time.Millisecond, s.now.Wall+20 {
 		s.server.Tick(s.serverNow())
+		s.jobsDone = 0
 		for _, p := range s.phones {
 			p.Tick(s.now)
 		}
@@ -150,7 +154,10 @@ func (s *site) step() (busy bool) {
 		}
 		busy, s.bytes = true, s.bytes+len(send.Data)
 	}
-	for _, job := range out.Jobs {
+	s.jobs = append(s.jobs, out.Jobs...)
+	for ; len(s.jobs) > 0 && (s.jobsInATick == 0 || s.jobsDone < s.jobsInATick); s.jobsDone++ {
+		job := s.jobs[0]
+		s.jobs[0], s.jobs = nil, s.jobs[1:]
 		job()()
 		if busy = true; s.afterJob != nil {
 			s.afterJob()
