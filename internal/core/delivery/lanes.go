@@ -38,6 +38,10 @@ const promptJobs = 256
 // open a chart of photos at once, and the channel takes minutes to carry them.
 const roomForLarge = 32 << 20
 
+// heavyBytes is more than an ordinary page's bodies. Sealing takes several times its bytes in memory, so each lane makes
+// only one message at a time from more than this.
+const heavyBytes = 6 << 20
+
 // A Host is what Lanes need of their server.
 type Host interface {
 	// Prepare is called just before a message goes, so that the client can be sent the roster records that check it.
@@ -62,6 +66,7 @@ type Lanes struct {
 	lanes    clients.Notes[*clients.Session, [LaneCount]lane]
 	waiting  [LaneCount]clients.Queue // the sessions with something in each lane, in the order that they began to wait
 	building [LaneCount]int           // how many jobs are under way
+	heavy    [LaneCount]bool          // whether one of those is for a heavy message
 }
 
 type lane struct {
@@ -184,12 +189,13 @@ func (d *Lanes) Start(which Lane, rebuilding bool) (jobs []Job) {
 				d.send(d.take(c, which).encode())
 				continue
 			}
-			if len(jobs) >= allowed && !wired || first.Large && d.transfers.DownloadBytes(which) >= roomForLarge {
+			if len(jobs) >= allowed && !wired || first.Large && d.transfers.DownloadBytes(which) >= roomForLarge || first.Heavy && d.heavy[which] {
 				break
 			}
 			jobs = append(jobs, d.take(c, which).encode)
 			l.busy = true
 			d.building[which]++
+			d.heavy[which] = d.heavy[which] || first.Heavy
 		}
 		return l.idle()
 	})
@@ -225,6 +231,7 @@ func (b Built) encode() Built {
 // Finish sends what a job has built, unless its connection or its term has ended.
 func (d *Lanes) Finish(b Built) {
 	d.building[b.lane]--
+	d.heavy[b.lane] = d.heavy[b.lane] && !b.message.Heavy
 	if b.to.Closed || b.term != d.history.Term() {
 		return
 	}

@@ -67,3 +67,20 @@ func TestAllTheReceiptsOfABusyTurnStartTogether(t *testing.T) {
 		t.Errorf("%d of %d receipts were started", started, owed)
 	}
 }
+
+func TestHeavyMessagesAreMadeOneAtATimeAndHoldUpNoOthers(t *testing.T) {
+	host := &recorder{}
+	lanes := NewLanes(host, &sitetime.Clock{}, transfer.New(nil), historytest.New(t).History, 8)
+	for _, heavy := range []bool{true, true, true, false} {
+		lanes.Add(&clients.Session{Client: &clients.Client{}}, Express, Message{Build: Ready(&wire.Runs{}).Build, Heavy: heavy})
+	}
+	for _, want := range []int{2, 1, 1, 0} {
+		jobs := append(lanes.Start(Express, false), lanes.Start(Express, false)...)
+		if len(jobs) != want {
+			t.Fatalf("%d jobs start, want %d", len(jobs), want)
+		}
+		for _, job := range jobs {
+			lanes.Finish(job())
+		}
+	}
+}

@@ -26,6 +26,7 @@ type Message struct {
 	Build func() (wire.Message, error) // safe on any goroutine
 	Quick bool                         // it is cheap enough to build on the server's thread
 	Large bool                         // it may take many megabytes, and can wait for room
+	Heavy bool                         // one of its sources is
 }
 
 // Ready is a message that has been made already.
@@ -36,7 +37,8 @@ func Ready(m wire.Message) Message {
 // Runs is a message like the given one, with the runs of some sources.
 func Runs(like wire.Runs, from ...Source) Message {
 	quick := !slices.ContainsFunc(from, func(src Source) bool { return !src.Quick })
-	return Message{Quick: quick, Build: func() (wire.Message, error) {
+	heavy := slices.ContainsFunc(from, func(src Source) bool { return src.Heavy })
+	return Message{Quick: quick, Heavy: heavy, Build: func() (wire.Message, error) {
 		m := like
 		runs, err := runsOf(from)
 		m.Runs = append(m.Runs, runs...)

@@ -31,6 +31,7 @@ const (
 type Source struct {
 	Runs  func() ([]run.Run, error)
 	Quick bool // it is cheap enough to run on the server's thread
+	Heavy bool // it reads or compresses more than heavyBytes
 }
 
 // A Key says what a source seals.
@@ -73,17 +74,19 @@ func (s *Sealer) Sealed(made Sources, span event.Span, parts run.Parts) Source {
 	}
 	read, inMemory := s.history.Ledger.Reader(span)
 	quick := inMemory && span.Len() <= s.mostQuickEntries()
-	if quick {
+	heavy := !quick && parts != run.Naming && s.history.Ledger.PageBytes(span.Page()) > heavyBytes
+	if quick || heavy && inMemory {
 		entries, _ := read() // they are in memory
 		bytes := bodyBytes(entries)
-		quick = bytes <= quickBodies || parts == run.Naming && bytes <= 16*quickBodies
+		quick = quick && (bytes <= quickBodies || parts == run.Naming && bytes <= 16*quickBodies)
+		heavy = parts != run.Naming && bytes > heavyBytes
 	}
 	signer := s.Signer()
 	effort := codec.Best
 	if s.Hasty {
 		effort = codec.Quick
 	}
-	made[key] = Source{Quick: quick, Runs: sync.OnceValues(func() ([]run.Run, error) {
+	made[key] = Source{Quick: quick, Heavy: heavy, Runs: sync.OnceValues(func() ([]run.Run, error) {
 		entries, err := read()
 		if err == nil && len(entries) != span.Len() {
 			err = ledger.ErrStale

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -43,6 +44,10 @@ const (
 	maxModelledBody    = 64 << 10
 	maxValues          = 1 << 20 // these two bound an encoder's memory
 	maxTokens          = 1 << 18
+	// A value takes an encoder about 100 bytes, however short it is, and a server runs many encoders at once. So bodies
+	// with more than the usual number, such as lists of samples, are modelled only until they have used up the spare ones.
+	usualValues = 64
+	spareValues = 1 << 16
 )
 
 // headroom is for the spaces that stand, for a moment, before a text and before a phrase inside it.
@@ -195,13 +200,27 @@ func modelBodies(entries []*event.Entry) []byte {
 
 // bySize picks the entries whose bodies fit in a model, and totals those bodies.
 func bySize(entries []*event.Entry) (small, large []*event.Entry, size int) {
+	spare := spareValues
 	for _, e := range entries {
-		if len(e.Body) > maxModelledBody || size+len(e.Body) > maxModelled {
+		extra := max(0, valuesIn(e.Body)-usualValues)
+		if len(e.Body) > maxModelledBody || size+len(e.Body) > maxModelled || extra > spare {
 			large = append(large, e)
 		} else {
 			small = append(small, e)
 			size += len(e.Body)
+			spare -= extra
 		}
 	}
 	return small, large, size
+}
+
+// valuesIn is about how many values a body has, or how many numbers if it lists those in a text.
+func valuesIn(body []byte) int {
+	numbers := 0
+	for i := 1; i < len(body); i++ {
+		if traits[body[i]]&isDigit != 0 && traits[body[i-1]]&alnum == 0 {
+			numbers++
+		}
+	}
+	return max(numbers, bytes.Count(body, []byte{','}))
 }

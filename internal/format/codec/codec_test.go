@@ -174,11 +174,27 @@ func TestLargeBase64Shrinks(t *testing.T) {
 }
 
 func TestTooMuchForAModelIsZipped(t *testing.T) {
-	entries := withBodies(maxValues/30_000+2, func(i int) string { return fmt.Sprint(i, strings.Repeat(",1,2", 15_000)) })
+	entries := withBodies(maxValues/60+2, func(i int) string {
+		var body []byte
+		for j := range 60 {
+			body = fmt.Append(body, ",", 60*i+j)
+		}
+		return string(body)
+	})
 	if modelBodies(pointersTo(entries)) != nil {
 		t.Error("the model took more values than its limit")
 	}
 	roundTrip(t, entries, Best)
+}
+
+func TestLongListsOfNumbersAreKeptOutOfTheModelAndOrdinaryBodiesAreNot(t *testing.T) {
+	for _, list := range []string{"[0" + strings.Repeat(",1,-2", 2500) + "]", `"0` + strings.Repeat(" 1 -2", 2500) + `"`} {
+		entries := withBodies(400, func(i int) string { return fmt.Sprintf(`{"n":%d,"samples":%s}`, i, []string{list, "7"}[i%2]) })
+		if small, _, _ := bySize(pointersTo(entries)); len(small) <= 200 || len(small) > 220 {
+			t.Errorf("%d bodies are modelled, of which 200 are ordinary", len(small))
+		}
+		roundTrip(t, entries, Best)
+	}
 }
 
 func TestBodiesPastTheLimitAreRefused(t *testing.T) {
