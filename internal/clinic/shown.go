@@ -1,0 +1,52 @@
+package clinic
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+)
+
+// This file says which records a write depends on, beyond those that the chart's own rules weigh it against.
+
+// referringFields has, for each kind of record that can act on another, the field with that one's id.
+var referringFields = map[string]string{
+	record.KindOrder: "stop", record.KindCorrection: "target", record.KindTask: "done", record.KindSurgery: "addendum_to", record.KindFiling: "order",
+}
+
+// Refers implements census.Care.
+func (Care) Refers(kind string, body []byte) []event.ID {
+	var id event.ID
+	if kind = record.KindOf(kind); kind == record.KindDose {
+		id = drugs.OrderOf(record.Draft(kind, body))
+	} else if field, has := referringFields[kind]; has {
+		id = record.Draft(kind, body).Ref(field)
+	}
+	if id.Phone == 0 || id.Counter == 0 || id.Boot>>event.BootBits != 0 {
+		return nil
+	}
+	return []event.ID{id}
+}
+
+// referredTo gives the records of a chart that a draft's body names.
+func referredTo(draft *record.Record, chart record.History) record.History {
+	ids := Care{}.Refers(draft.Kind, draft.Body)
+	return slices.DeleteFunc(slices.Clone(chart), func(r *record.Record) bool { return !slices.Contains(ids, r.ID) })
+}
+
+// latestUnstamped gives the records with no stamp that no other on the chart follows, in the chart's order. A write that
+// names those is listed after all that its author was shown. Where staff take turns, that is one record.
+func latestUnstamped(chart record.History) record.History {
+	followed := map[event.ID]uint32{} // by boot, the last counter that some record follows
+	follow := func(id event.ID, counter uint32) { followed[id.OfBoot()] = max(followed[id.OfBoot()], counter) }
+	for _, r := range chart {
+		follow(r.ID, r.ID.Counter-1)
+		for id := range r.Entry.Fields.Edges() {
+			follow(id, id.Counter)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(chart), func(r *record.Record) bool {
+		return r.Position.Seq != 0 || r.ID.Counter <= followed[r.ID.OfBoot()]
+	})
+}
