@@ -108,7 +108,7 @@ func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (be
 			continue
 		}
 		offer := directory.Holding{Volumes: held.Volumes.Intersect(unlisted)}
-		if fresh := held.Sections &^ have.Sections; fresh != 0 && len(held.Snapshot) == 1 && worthTaking(held.Snapshot) {
+		if fresh := held.Sections &^ have.Sections; fresh != 0 && len(held.Snapshot) == 1 && !held.SnapshotRevoked(h.Roster) && worthTaking(held.Snapshot) {
 			offer.Snapshot = held.Snapshot
 			offer.Sections = fresh
 		}

@@ -18,6 +18,7 @@ type Gleaner struct {
 	trove   *Trove
 
 	given     clients.Notes[*clients.Client, directory.Holding] // what each held when it last gave its snapshot
+	doubted   clients.Notes[*clients.Client, []event.ID]        // what each one's snapshot has brought to review
 	unpacking int                                               // how many answers are being decoded
 	// When the trove was last gleaned:
 	writtenOff event.Spans
@@ -75,7 +76,12 @@ func (g *Gleaner) Busy(among []*clients.Client) bool {
 }
 
 // Collected is the result of Take's job.
-type Collected struct{ sections []section }
+type Collected struct {
+	from     *clients.Client
+	sections []section
+	// unproved are by a revoked server, and are no relics. A thief could have signed them.
+	unproved []section
+}
 
 // Take returns a job that decodes a phone's answer, or nil if that is empty.
 func (g *Gleaner) Take(from *clients.Client, parts []directory.Part) func() Collected {
@@ -84,16 +90,56 @@ func (g *Gleaner) Take(from *clients.Client, parts []directory.Part) func() Coll
 		return nil
 	}
 	*g.given.Of(from) = g.offers.Of(from)
-	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Name.Kind.IsSection() || !p.WorthKeeping(g.history.Roster) })
+	var sound, unproved []directory.Part
+	for _, p := range parts {
+		switch {
+		case !p.Name.Kind.IsSection():
+		case p.WorthKeeping(g.history.Roster):
+			sound = append(sound, p)
+		case p.EverSigned(g.history.Roster):
+			unproved = append(unproved, p)
+		}
+	}
 	g.unpacking++
 	keys := g.trove.keys
-	return func() Collected { return Collected{decode(keys, parts)} }
+	return func() Collected {
+		return Collected{from: from, sections: decode(keys, sound), unproved: decode(keys, unproved)}
+	}
 }
 
-// Add takes that job's result.
-func (g *Gleaner) Add(result Collected) {
+// Add takes that job's result. It returns the missing entries that only an operator can vouch for.
+func (g *Gleaner) Add(result Collected) (forReview []event.Entry) {
+	h := g.history
 	g.unpacking--
 	g.trove.keep(result.sections)
+	if len(result.unproved) == 0 {
+		return nil
+	}
+	proved := map[event.ID]bool{}
+	for _, of := range g.trove.snapshots {
+		for _, e := range of.guide.Snapshot().Within(h.Extent) {
+			proved[e.ID] = true
+		}
+	}
+	doubted := g.doubted.Of(result.from)
+	for _, s := range result.unproved {
+		for _, e := range s.guide.Snapshot().Within(s.guide.Snapshot().Covers) {
+			if !proved[e.ID] && !h.Ledger.Holds(e.Position) && !h.HasEvent(e.ID) {
+				forReview = append(forReview, e)
+				*doubted = append(*doubted, e.ID)
+			}
+		}
+	}
+	return forReview
+}
+
+// UnderReview reports whether a phone's snapshot has events that await an operator. No other phone may have those.
+func (g *Gleaner) UnderReview(phone *clients.Client) bool {
+	h := g.history
+	return slices.ContainsFunc(*g.doubted.Of(phone), func(id event.ID) bool {
+		unsafe := func(at event.Position) bool { return len(g.trove.unsafe(event.Spans{at.Span()})) > 0 }
+		return !h.Roster.Rejected(id) && (!h.HasEvent(id) || slices.ContainsFunc(h.Ledger.Stamps(id), unsafe))
+	})
 }
 
 func (g *Gleaner) due() bool {
@@ -134,7 +180,7 @@ func (g *Gleaner) Found(phone *clients.Client) (_ event.Spans, known bool) {
 func (g *Gleaner) Preserve(phone *clients.Client) (lacked []directory.Part, needed bool) {
 	precious := g.trove.precious
 	has := g.offers.Of(phone)
-	if _, unseen := g.Wanted(phone); unseen || g.unpacking > 0 || precious(g.trove.named(has.Snapshot, has.Signer)) {
+	if _, unseen := g.Wanted(phone); unseen || g.unpacking > 0 || g.UnderReview(phone) || precious(g.trove.named(has.Snapshot, has.Signer)) {
 		return nil, true
 	}
 	for _, s := range g.trove.best(precious).stored {

@@ -22,6 +22,15 @@ func (q *Queue) vacant(at event.Position) bool {
 	return valid && !h.Ledger.Known().Has(at) && !h.Roster.Forged(at.Page())
 }
 
+// HoldEntries holds those of some entries that are well formed, each with its stamp.
+func (q *Queue) HoldEntries(entries []event.Entry) {
+	for i := range entries {
+		if e := &entries[i]; e.AsWritten().Check() == nil {
+			q.holdEntry(e)
+		}
+	}
+}
+
 // holdEntry is Hold, and also keeps the stamp if its position is vacant.
 func (q *Queue) holdEntry(e *event.Entry) {
 	if q.vacant(e.Position) && !q.Full() {

@@ -39,7 +39,7 @@ func (s *Server) askForSnapshot(from *client, wanted directory.Holding) {
 }
 
 func (s *Server) onSnapshotCollected(result guidance.Collected) {
-	s.directory.gleaner.Add(result)
+	s.rebuild.review.HoldEntries(s.directory.gleaner.Add(result))
 	s.rebuild.fetcher.Resurvey()
 }
 
@@ -67,5 +67,5 @@ func (s *Server) awaitsSnapshot(h *client) bool {
 		s.askForSnapshot(h, wanted)
 	}
 	found, known := gleaner.Found(h)
-	return unseen || !known || s.roster.Closed() && len(s.ledger.Held(found).Minus(s.roster.Archived())) > 0
+	return unseen || !known || gleaner.UnderReview(h) || s.roster.Closed() && len(s.ledger.Held(found).Minus(s.roster.Archived())) > 0
 }

@@ -25,7 +25,19 @@ func TestASnapshotThatOnlyAnAbsentPhoneHasOutlastsItsSignersRevocation(t *testin
 	s.run(10 * time.Second)
 	s.writeOffGaps()
 	n := allergies(must(s.server.EarlyChart(longStay, nil)())) + len(s.server.ForReview())
-	knownbug.Expect(t, "Q1b", n == longPages, "%d of %d allergies are in the chart or held for review", n, longPages)
+	if n != longPages || len(s.server.ForReview()) != 1 {
+		t.Fatalf("%d of %d allergies are in the chart or held for review, and %d are held", n, longPages, len(s.server.ForReview()))
+	}
+
+	s.syncAll() // which must not replace that snapshot
+	s.replace()
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	check(t, s.server.AcceptEvents(s.server.HeldForReview().IDs()))
+	s.run(5 * time.Second)
+	if n := allergies(must(s.server.Chart(longStay)())); n != longPages {
+		t.Errorf("the next server accepts them, and has %d of %d", n, longPages)
+	}
 }
 
 func TestSharesThatAClosingServerTookOutliveIt(t *testing.T) {

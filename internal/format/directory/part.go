@@ -86,10 +86,13 @@ func (p Part) Digest() event.Hash {
 }
 
 // Genuine reports whether a server that has not been revoked signed the part.
-func (p Part) Genuine(signers Signers) bool {
+func (p Part) Genuine(signers Signers) bool { return !p.Revoked(signers) && p.EverSigned(signers) }
+
+// EverSigned reports whether one of the site's servers signed the part, even one that has been revoked.
+func (p Part) EverSigned(signers Signers) bool {
 	key, opened := signers.ServerOf(p.Name.Signer)
 	digest := p.Digest()
-	return opened && len(p.Name.Span) == 1 && !signers.ServerRevoked(key) && key.Signed(forPart, digest[:], p.Signature)
+	return opened && len(p.Name.Span) == 1 && key.Signed(forPart, digest[:], p.Signature)
 }
 
 // IsRelic reports whether the roster lists the part as one that a server took before its signer was revoked.

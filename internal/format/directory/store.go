@@ -153,12 +153,10 @@ func (s *Store) RoomForCounts(room int64) int64 {
 	return max(room, 0)
 }
 
-// DropRevoked drops what revoked servers signed, so that it is replaced, but for a snapshot that is a relic. It reports whether there was any.
+// DropRevoked drops what revoked servers signed, so that it is replaced, and reports whether there was any.
+// A snapshot may have the only copies of lost entries, so that stays until a server sends another.
 func (s *Store) DropRevoked(signers Signers) bool {
-	return s.remove(func(it item) bool {
-		relic := it.Kind.IsSection() && len(signers.RelicSections(it.Signer, event.Spans{it.Span})) > 0
-		return revoked(signers, it.Signer) && !relic
-	})
+	return s.remove(func(it item) bool { return revoked(signers, it.Signer) && !it.Kind.IsSection() })
 }
 
 // Read gives the parts that cover any of what is wanted. Those that prove damaged are dropped.
