@@ -183,7 +183,7 @@ func (r statusReport) printHistory(t table) {
 		t.row("warning\t%v", clash)
 	}
 	for _, act := range r.Pending {
-		t.row("pending\t%s: in force here, but a rebuild would undo it until three phones hold it", act)
+		t.row("pending\t%s: in force here, but not yet known to be on three phones, so a rebuild could undo it", act)
 	}
 	for _, damage := range r.Damage {
 		t.row("damage\t%s", damage)

@@ -112,7 +112,7 @@ const pending = h("p", { id: "pending", role: "status" });
 /** @param {Status} status */
 function showPending(status) {
   const text = status.pending?.length
-    ? `${headings.pending}: ${some(status.pending)}. It is in force, but would be undone if this server died now. Have more phones open the app.`
+    ? `${headings.pending}: ${some(status.pending)}. It is in force, but is not yet known to be on three phones, so it could be undone if this server died now. Have more phones open the app.`
     : "";
   if (text !== pending.textContent) fill(pending, text !== "" && text);
 }

@@ -35,6 +35,7 @@ type Recopier struct {
 	thin      event.Spans   // held entries that too few phones keep, as of the last census
 	gleaned   event.Spans   // those of them that are gleanings
 	lone      event.Spans   // where there are more, which are too scattered to list
+	early     bool          // the last census was
 	thinLone  int           // how many those are
 	thinSince time.Duration // when those last were none, or became fewer
 	censusAt  time.Duration // when the last census was
@@ -47,6 +48,9 @@ func NewRecopier(r *Replicator) *Recopier { return &Recopier{replicator: r} }
 // Thin is how many entries were short of copies at the last census.
 func (m *Recopier) Thin() int { return m.thin.Len() + m.thinLone }
 
+// Early reports whether phones had yet to report at the last census.
+func (m *Recopier) Early() bool { return m.early }
+
 // Stuck reports whether some entries have long been thin, and have not become fewer.
 func (m *Recopier) Stuck() bool { return m.Thin() > 0 && m.censusAt-m.thinSince >= warnAfter }
 
@@ -54,13 +58,14 @@ func (m *Recopier) Stuck() bool { return m.Thin() > 0 && m.censusAt-m.thinSince 
 func (m *Recopier) CountWith(others event.Spans) int { return others.Union(m.thin).Len() + m.thinLone }
 
 // BeginCensus reports whether it is time for one, and if so notes that. One is due now and then, and at a small site as
-// soon as the roster changes, since a phone may have been written off or revoked.
-func (m *Recopier) BeginCensus() bool {
+// soon as the roster changes, since a phone may have been written off or revoked. One that was early is taken again as
+// soon as that is over.
+func (m *Recopier) BeginCensus(early func() bool) bool {
 	r := m.replicator
 	records := r.history.Roster.Vector().Len()
 	fiveHundreds := len(r.clients.All) / 500
 	timely := r.now()-m.censusAt >= CensusEvery*time.Duration(1+fiveHundreds)
-	if !timely && (records == m.records || fiveHundreds > 0) {
+	if !timely && (records == m.records || fiveHundreds > 0) && (!m.early || early()) {
 		return false
 	}
 	m.censusAt = r.now()
@@ -90,6 +95,7 @@ func (m *Recopier) Count(census Census) (copies custody.Layers, send bool) {
 	short = short.Minus(copies.Top())
 	lone := r.loneBodies(short)
 	before := m.Thin()
+	m.early = census.Early
 	m.thin = r.history.Ledger.Held(short.Minus(lone))
 	m.gleaned = r.gleanings(m.thin)
 	m.lone = lone.Minus(r.inRemnants())

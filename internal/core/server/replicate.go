@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/model/event"
 )
 
@@ -48,7 +49,7 @@ func (s *Server) sendReceipts() {
 
 // recopy takes a census of copies now and then, but not while history is coming in.
 func (s *Server) recopy() {
-	if s.rebuild.planner.Busy() || s.ledger.Behind() || !s.writes.recopier.BeginCensus() {
+	if s.rebuild.planner.Busy() || s.ledger.Behind() || !s.writes.recopier.BeginCensus(s.awaitingReports) {
 		return
 	}
 	s.eraseRevoked()
@@ -89,6 +90,10 @@ func (s *Server) awaitingReports() bool {
 
 // Thin says how much is short of copies, and warns if that is not being put right.
 func (s *Server) Thin() Thin {
+	// Until the phones that are awake have answered, a census shows only that they have not.
+	if s.writes.recopier.Early() && (s.terms.Age() < rollcall.StragglerGrace || !s.awaitingReports()) {
+		return Thin{}
+	}
 	t := Thin{Entries: s.writes.recopier.Thin()}
 	if !s.writes.recopier.Stuck() {
 		return t
@@ -110,7 +115,7 @@ func (s *Server) waitingForCopies() int {
 	if s.roster.Closed() { // the phones are meant to erase that
 		waiting = waiting.Minus(s.roster.Archived())
 	}
-	if s.writes.recopier.Thin() == 0 || s.clients.Uncounted() > 0 {
+	if s.writes.recopier.Thin() == 0 || s.writes.recopier.Early() || s.clients.Uncounted() > 0 {
 		return waiting.Len()
 	}
 	return s.writes.recopier.CountWith(waiting)

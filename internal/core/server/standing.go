@@ -35,6 +35,9 @@ func (s *Server) rollCall() rollcall.Result {
 	unmatched, doubted := s.checkpoints.Exceptions()
 	roll.Except = append(roll.Except, unmatched...)
 	roll.Except = append(roll.Except, s.members.founding.Exceptions(s.cfg.Copy)...)
+	if s.cfg.Stopped && len(s.Damage()) > 0 { // a running server mends its disk from the phones
+		roll.Except = append(roll.Except, "whatever this folder has lost, since it is damaged; see `lifeboat verify`")
+	}
 	roll.Doubted = roll.Doubted || doubted
 	return roll
 }

@@ -56,3 +56,6 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 	}
 	return phones
 }
+
+// ClockFault is how far this machine's clock is ahead, or zero unless it is known to be far out.
+func (s *Server) ClockFault() time.Duration { return s.clock.Fault() }

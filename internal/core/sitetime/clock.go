@@ -73,6 +73,16 @@ func (c *Clock) Believed() int64 {
 	return c.Wall()
 }
 
+// Fault is how far the server's own clock is ahead, or zero unless it is known to be far out: the phones outvote it,
+// or it is before the site was made and no phone bears it out.
+func (c *Clock) Fault() time.Duration {
+	off := time.Duration(c.Own()-c.Believed()) * time.Millisecond
+	if known := c.Poll.agreed || c.Own() < c.founded; !known || off.Abs() < FarAhead {
+		return 0
+	}
+	return off
+}
+
 // Agreed is the time, if two clocks agree on it, and otherwise zero.
 func (c *Clock) Agreed() int64 {
 	if !c.Poll.agreed {

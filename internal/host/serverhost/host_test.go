@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -205,7 +206,14 @@ func TestAnOldSiteThatRestartsIn1970ServesACurrentCertificate(t *testing.T) {
 	p := s.enrol()
 	must(p.Write(dose))
 	eventually(t, "the write is stamped", func() bool { return p.stamped.Load() > 0 })
+	warned := func() bool {
+		return slices.ContainsFunc(s.Role().Warnings, func(text string) bool { return strings.Contains(text, "clock") })
+	}
+	if eventually(t, "it has judged itself", func() bool { return s.protection.Load() != nil }); warned() {
+		t.Errorf("with a right clock, it warns %q", s.Role().Warnings)
+	}
 	unset.Store(true)
+	eventually(t, "it warns of its clock", warned)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(s.Folder().Identity.AuthorityPEM())
 	conn, err := tls.Dial("tcp", s.Address(), &tls.Config{RootCAs: roots})

@@ -110,7 +110,7 @@ func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string)
 			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
 		}
 		protection := g.judge()
-		for _, warning := range []string{c.callers.warning(time.Now()), h.web.limit.warning()} {
+		for _, warning := range []string{clockWarning(s), c.callers.warning(time.Now()), h.web.limit.warning()} {
 			if warning != "" {
 				protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
 			}
@@ -124,6 +124,22 @@ func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string)
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)
 	})
+}
+
+func clockWarning(s *server.Server) string {
+	fault := s.ClockFault()
+	if fault == 0 {
+		return ""
+	}
+	direction := "ahead"
+	if fault < 0 {
+		direction = "behind"
+	}
+	by := fmt.Sprintf("%.0f minutes", fault.Abs().Minutes())
+	if days := fault.Abs().Hours() / 24; days >= 2 {
+		by = fmt.Sprintf("%.0f days", days)
+	}
+	return fmt.Sprintf("This server's clock seems to be %s %s. Set it, or the phones' clocks if those are wrong.", by, direction)
 }
 
 // isSpare reports whether a server can be relied on to have this one's records. One of another release copies nothing.

@@ -60,7 +60,7 @@ function lastSeen({ last_contact: contact = "", last_record: record = "" }) {
 /** @param {Lacking["phones"]} phones */
 export const phonesTable = (phones) =>
   table(
-    ["Phone", "Ward", "Last carer", "Last contact", "Would complete"],
+    ["Phone", "Ward", "Last carer", "Last contact or record", "Would complete"],
     phones.map((phone) => [phone.name, phone.ward, phone.last_carer || "Not known", lastSeen(phone), promise(phone)]),
   );
 

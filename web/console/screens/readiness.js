@@ -65,11 +65,16 @@ function promise(exposure) {
   return card(
     "Phones for a rebuild",
     needed > 0 && [
-      h("p", {}, say(warnings.length > 0 ? "warn" : "good", any), " can rebuild everything."),
+      h(
+        "p",
+        {},
+        say(warnings.length > 0 ? "warn" : "good", any),
+        " can rebuild everything up to the last sync of the freshest among them.",
+      ),
       h(
         "p",
         { class: "quiet" },
-        "That is up to the last sync of the freshest among them.",
+        "A newer saved record needs one of the three phones that keep it.",
         syncedBy && ` The one that synced longest ago did so at ${moment(syncedBy)}.`,
         neverFreshest.length > 0 && ` These lack the newest records, so one must be another: ${some(neverFreshest)}.`,
         until && ` Records from after ${moment(until)} may need more phones.`,
