@@ -28,6 +28,8 @@ No limit can hold on every disk, since no copy counts before it is synced.
 
 **What lost.** Not syncing the manifest halved the wait, from 1.8 or 2.0 s to 1.0 or 1.1 at 100 ms. But that sync is what tells a bad bit in the last confirmed write from a write that never finished.
 
+Tried again for R25, on the test with 100 ms syncs, it gave 1.2 to 1.3 s at p99 in three runs, against 4.4 and 4.6 s. That still misses the second, so it was not kept.
+
 **The check** keeps its limit of a second. It waits for a steady machine before it times a spell, and prints the longest that the machine took meanwhile to wake and sync a byte.
 
 **Test.** `TestEveryWriteBecomesSafeOnDisksThatTakeATenthToSync`.

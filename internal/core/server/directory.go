@@ -231,7 +231,13 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 		level = run.Whole
 	}
 	pages := s.ledger.PagesOf(entity).Union(guide.Listed(charts.TagOf(s.cfg.Care, entity)))
-	if s.directory.opened.Await(pages, level, s.rebuild.fetcher.Has) {
+	changed := s.directory.opened.Await(pages, level, s.rebuild.fetcher.Has)
+	// A page whose volume no phone has brought could be any chart's. If most are like that, there is nothing to put first.
+	unlisted := s.history.Extent.Minus(s.ledger.Known()).Minus(guide.Covered())
+	if !s.directory.consultant.Growing() && unlisted.Len() < guide.Covered().Len() {
+		changed = s.directory.opened.Await(unlisted, run.Index|run.Essential, s.rebuild.fetcher.Has) || changed
+	}
+	if changed {
 		s.rebuild.fetcher.Resurvey()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/format/directory"
 )
 
 const (
@@ -119,6 +120,31 @@ func TestAnOldChartThatIsOpenedComesFirstAndIsKnownToBeComplete(t *testing.T) {
 	})
 	if pages > longPages/2 || len(chart.Entries) != 2 || chart.MayLack {
 		t.Errorf("it had %d entries after %d pages", len(chart.Entries), pages)
+	}
+}
+
+func TestAnOpenedChartDoesNotWaitForTheWholeHistoryBecauseOneVolumeIsAway(t *testing.T) {
+	for _, page := range []uint32{20, 40} {
+		s := longMission(t)
+		for i, disk := range s.stores {
+			held := directory.Open(disk)
+			volumes := held.Read(directory.Holding{Volumes: held.Holding().Volumes})
+			held.Fit(0, 0)
+			for _, v := range volumes {
+				if span := v.Name.Span[0]; page*shortPage < span.From || page*shortPage > span.To {
+					held.Keep(v)
+				}
+			}
+			s.phones[i] = must(phone.Open(disk, phone.Config{Random: s.random}))
+		}
+		pages := s.rebuildUntil(func() bool {
+			s.server.Hurry(shortStay, true)
+			return !must(s.server.Chart(shortStay)()).Standing.Unsettled()
+		})
+		t.Log(pages)
+		if pages > longPages*3/4 {
+			t.Errorf("without the volume of page %d, it waited for %d pages", page, pages)
+		}
 	}
 }
 
