@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/handover"
 )
 
@@ -102,6 +103,9 @@ type receiver struct {
 }
 
 func (r *receiver) take(ctx context.Context) (Received, error) {
+	if err := audit.LogAct(ctx, r.backend, "the handing in of a phone's file"); err != nil {
+		return Received{}, err
+	}
 	r.result.Saved = time.UnixMilli(r.file.Saved).UTC()
 	_, err := change(ctx, r.backend, func(s *server.Server) error {
 		sender, err := s.ReceiveRoster(r.file.Phone, r.file.Roster)
@@ -151,6 +155,9 @@ func (r *receiver) takeRecord(ctx context.Context, record handover.Record) error
 		}
 	}
 	_, err := change(ctx, r.backend, func(s *server.Server) error {
+		if record.Part != nil {
+			return s.ReceivePart(r.file.Phone, *record.Part)
+		}
 		if carried := record.Carried; carried != nil {
 			return s.ReceiveCarried(r.file.Phone, carried.Stretch, carried.HasRival, &r.result.Writes)
 		}
