@@ -6,7 +6,7 @@
 
 - The summaries mark that chart. It has a row with an `unfolded` alert at the top of every ward's board, and reports and searches have an exception that counts it.
 - The list of charts in use takes it to be in use, and leaves nothing out of it.
-- The app's board treats it as a chart that cannot be read. A search or an export that folds it fails with an error.
+- The app's board treats it as a chart that cannot be read. A screen, a search or an export that folds it fails with an error.
 
 Recovering around all of the server's jobs was rejected: a part whose job never finishes would stall in silence, which is worse than a restart.
 
@@ -18,7 +18,7 @@ Recovering around all of the server's jobs was rejected: a part whose job never 
 
 To find the loop's reads, a patched store logged its callers through all the tests of the API and of whole processes. The review had named two of about a dozen.
 
-**Tests.** `TestAChartWhoseFoldPanicsIsMarkedAndHarmsNoOther`, `TestAChartThatCannotBeJudgedIsInUseAndIsKeptWhole` and `TestAStuckServerSaysSoAndHoldsNobodyPastTheirDeadline`.
+**Tests.** `TestAChartWhoseFoldPanicsIsMarkedAndHarmsNoOther`, `TestAChartThatCannotBeJudgedIsInUseAndIsKeptWhole`, `TestACallThatPanicsFailsAndLeavesTheAppRunning` and `TestAStuckServerSaysSoAndHoldsNobodyPastTheirDeadline`.
 
 **Left.** The loop still reads the disk to join a fetched run with its stored parts, to look up an old event's stamps, to read imported entries' notes, to reload, and for held events beyond 32 MiB. It also deletes replaced cache files.
 Each needs its answer in the middle of a decision. If one hangs, the server is stuck, and now says so. FHIR and patient exports fail as a whole on a chart that panics; the plain export folds nothing.

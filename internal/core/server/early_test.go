@@ -11,10 +11,10 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/format/directory"
 )
 
 const (

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wording"
+	"lifeboat/internal/model/contain"
 )
 
 // A call is one row of the table of the screens' requests. What has no row is refused.
@@ -84,7 +85,8 @@ var calls = map[string]call{
 }
 
 // Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
-func (a *App) Call(method string, argument []byte) ([]byte, error) {
+func (a *App) Call(method string, argument []byte) (_ []byte, err error) {
+	defer contain.Panic(&err)
 	row, listed := calls[method]
 	if !listed {
 		return nil, fmt.Errorf("the app has no call named %q", method)
