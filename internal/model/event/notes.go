@@ -69,6 +69,35 @@ func (e *Event) NoteOvertaken(by Place) { e.note(TagOvertaken, appendPlace(nil, 
 // Overtaken returns what NoteOvertaken recorded.
 func (e *Entry) Overtaken() (by Place, overtaken bool) { return e.notedPlace(TagOvertaken) }
 
+// NoteLostBefore is NoteOvertaken for an event that its phone had lost by the time that it wrote a later one. No link shows
+// that, so servers go by this note too.
+func (e *Event) NoteLostBefore(later ID, at Position) {
+	e.note(TagOvertaken, AppendEdge(appendPlace(nil, PlaceAt(at)), later))
+}
+
+// LostBefore returns what NoteLostBefore recorded.
+func (e *Event) LostBefore() (later ID, lost bool) {
+	_, rest, _ := cutPosition(e.Fields.Get(TagOvertaken))
+	_, rest, _ = cutNumber(rest)
+	later, _, lost = cutID(rest)
+	return later, lost
+}
+
+// NoteFollows has some events listed before this one, in order. It reports whether there was room.
+func (e *Event) NoteFollows(ids []ID) bool {
+	var value []byte
+	for _, id := range ids {
+		value = AppendEdge(value, id)
+	}
+	return len(ids) <= MaxFollows && e.note(TagFollows, value)
+}
+
+// MaxFollows leaves room for an event's other notes.
+const MaxFollows = 64
+
+// Follows returns what NoteFollows recorded.
+func (e *Event) Follows() []ID { return slices.Collect(idsIn(e.Fields.Get(TagFollows))) }
+
 // Listed returns where the entry goes in history. A fold orders stamped entries by this, and by position where it is equal.
 func (e *Entry) Listed() Place {
 	if e.Moved != nil {
