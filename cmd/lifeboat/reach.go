@@ -71,6 +71,7 @@ func read(cmd *cobra.Command, dir string, f func(context.Context, *control.Clien
 }
 
 func readFolder(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
+	outliveReaders() // so that its temporary files are deleted
 	stopped, err := serverhost.ReadStopped(dir, keySource(cmd, dir), cases.Care())
 	if err != nil {
 		return fmt.Errorf("no server is running, and the folder cannot be read: %w", err)

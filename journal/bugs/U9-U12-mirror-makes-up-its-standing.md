@@ -8,7 +8,7 @@
 The check that a server has heard of revocations asked the leading core, which a mirror never has.
 
 **Fix.** The leader sends its whole standing behind each of a mirror's syncs, with how many events it had. The mirror repeats that, and says `gaps` only if its copy lacks more than the leader did.
-It stores the standing, because a restart after the site had gone gave `caught-up` as of now. One that has never been told says `rebuilding`.
+It stores the standing, because a restart after the site had gone gave `caught-up` as of now. For one that has never been told, see N876.
 It takes tokens once it has synced, since its start, with a leader that a phone has reached.
 
 A stopped folder always counts as rebuilding, so it held back for ever the records whose link between boots is lost. A mirror's report would then have said `whole` without them. A stopped folder now holds nothing back.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,5 +59,25 @@ func TestAMirrorGivesItsLeadersStandingEvenAfterTheSiteHasGone(t *testing.T) {
 	}
 	if status, _ := mirror.ask(secret, "report", ""); status != http.StatusServiceUnavailable {
 		t.Errorf("a token that may have been revoked gets %d", status)
+	}
+}
+
+func TestAnExportOfAStoppedMirrorLeavesNoFilesWhenItsReaderGoes(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	write("safe", 1, site.enrol(first, "amal", "bea", "chen")...)
+	mirror := site.blank("mirror", anyPort, "--peer", first.url, "--mirror")
+	mirror.awaitCopy(3)
+	mirror.stop()
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer writer.Close()
+	check(t, reader.Close())
+	temporary := t.TempDir()
+	export := exec.CommandContext(t.Context(), binary, "export", "--data", mirror.dir, "--kit", site.kit, "--partial")
+	export.Env, export.Stdout = append(os.Environ(), "TMPDIR="+temporary), writer
+	err = export.Run()
+	if left, _ := os.ReadDir(temporary); err == nil || len(left) > 0 {
+		t.Errorf("it ended with %v, and left %v", err, left)
 	}
 }

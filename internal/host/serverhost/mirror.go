@@ -53,7 +53,8 @@ func (h *Host) restWhileLinked() func(*phonehost.Host) {
 // A MirrorCopy is a mirror's records at one moment, with the leader's last word on them.
 type MirrorCopy struct {
 	*Stopped
-	Leaders   *wire.SiteStanding // nil if the mirror has never finished a sync
+	Leaders   *wire.SiteStanding // nil if the mirror has never been told
+	Online    bool               // it has a link to the leader
 	Connected bool               // the leader answered just before the copy was read
 }
 
@@ -73,7 +74,10 @@ func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {
 	for began := time.Now(); !held.Connected && current.mirror.Status().Online && time.Since(began) < freshCopyWithin && wake.After(ctx, reviewEvery); {
 		current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Connected = p.Synced() })
 	}
-	current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Leaders, _ = p.SiteStanding() })
+	current.mirror.Do(func(p *phone.Phone, _ clock.Now) {
+		held.Leaders, _ = p.SiteStanding()
+		held.Online = p.Status().Online
+	})
 	if err := h.flushCopy(ctx, current.mirror); err != nil {
 		return err
 	}

@@ -43,7 +43,13 @@ func ReportFromMirror(ctx context.Context, mirror Mirror, day string) (report ca
 func standingOfCopy(held serverhost.MirrorCopy, own server.Status) server.Standing {
 	st := server.Standing{State: server.Rebuilding, Missing: own.Missing, Unheard: []string{}, Except: []string{}}
 	if told := held.Leaders; told == nil {
-		st.Except = append(st.Except, "this mirror has never finished copying the site")
+		st.Except = append(st.Except, "whatever the site lacks or this mirror has yet to copy, since it has not been told the site's standing")
+		if !held.Online && own.Events > 0 { // as after an upgrade from 0.7.0, which stored no standing
+			st.State = server.CaughtUp
+			if own.Missing > 0 {
+				st.State = server.Gaps
+			}
+		}
 	} else {
 		st.State, st.Missing, st.AsOf, st.Stale = server.State(told.State), told.Missing, time.UnixMilli(told.AsOf).UTC(), told.Stale
 		st.Unheard, st.Except = append(st.Unheard, told.Caveats.Unheard...), append(st.Except, told.Caveats.Except...)

@@ -22,8 +22,15 @@ func TestAMirrorStandsWorseThanItsLeaderOnlyIfItsCopyLacksMore(t *testing.T) {
 		"never told":        {nil, 10, 0, server.Rebuilding},
 	} {
 		own := server.Status{Events: c.events, Standing: server.Standing{Missing: c.missing}}
-		if got := standingOfCopy(serverhost.MirrorCopy{Leaders: c.told, Connected: true}, own); got.State != c.want {
+		if got := standingOfCopy(serverhost.MirrorCopy{Leaders: c.told, Connected: true, Online: true}, own); got.State != c.want {
 			t.Errorf("%s: %+v", name, got)
 		}
+	}
+}
+
+func TestAnUpgradedMirrorOutOfReachStillReportsAndVouchesForNothing(t *testing.T) {
+	got := standingOfCopy(serverhost.MirrorCopy{}, server.Status{Events: 10})
+	if got.State != server.CaughtUp || !got.AsOf.IsZero() || len(got.Except) != 2 {
+		t.Errorf("got %+v", got)
 	}
 }
