@@ -156,7 +156,7 @@ function casualtyForm(done) {
  */
 export function intakeScreen() {
   const [last, next] = [h("div", { role: "status" }), h("div")];
-  /** @type {Parameters<typeof casualtyForm>[1]} */
+  /** @type {Parameters<typeof casualtyForm>[0]} */
   const done = (key, category, scannerTypes, doubts) => {
     const label = [triageTag({ triage: { category } }), t("surge.last", { wristband: key })];
     fill(
