@@ -166,7 +166,6 @@ test("three browsers rebuild a destroyed server", async (t) => {
       await eventually(async () => assert.equal(await undecided.count(), hazards));
       await c.record("Decide", { "What was decided": "Observe" });
     }
-    await c.press("Acknowledge"); // the unit's own alert
     for (const phone of phones) await phone.sees("Nothing to check.");
   });
 

@@ -34,7 +34,7 @@ func (a *App) nameStay(w *event.Write) ([]event.Event, error) {
 		} else if sure && !arrives {
 			w.Body = withField(w.Body, "stay", id.String())
 		}
-	case who.Discharged == "" && len(who.Stays) > 1: // a colleague has recorded that arrival since the form was opened
+	case who.Discharged == "" && len(who.Stays) > 0: // since the form was opened, a colleague has admitted them or corrected the discharge
 		w.Body = withField(w.Body, "stay", who.Stay.String())
 	default:
 		if err := w.Check(); err != nil {

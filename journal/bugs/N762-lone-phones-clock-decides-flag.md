@@ -1,0 +1,9 @@
+# N762. A lone phone's wrong clock decides a flag
+
+**Found by** the judge of clinical truth, once it weighed flags. In seed 30109035, a phone with no server or hub was set back 26 hours. Its SpO₂ of 80 was dated by its stamp, six hours late, and so replaced a newer reading with no alert. An old normal reading could have hidden a new flag in the same way.
+
+**Cause.** `TimeInDoubt` trusted the stamp of any record without the flag `NoServer`. But a phone sets that flag only while it is in touch with a hub. The fold's tests set it by hand, and so hid this.
+
+**Fix.** A phone's own word that its clock went back is enough.
+
+**Test.** `a-lone-phones-set-back-clock-decides-a-flag.json`.
