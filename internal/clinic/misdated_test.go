@@ -1,6 +1,7 @@
 package clinic_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -122,6 +123,41 @@ func TestATimeThatIsTypedByAWrongClockIsAsDoubtfulAsTheClock(t *testing.T) {
 			s.Write(2, "P", "drug_dose", `{"order":%q,"at":%d}`, order, s.Now.Add(typedOff-10*time.Minute).UnixMilli())
 			misdate(s, by)
 			equal(t, "alerts", alertsOfKind(patient(t, s, "P"), "clock"), alerts)
+		}
+	}
+}
+
+func TestALonePhonesWrongClockHidesNoFlag(t *testing.T) {
+	for _, by := range []time.Duration{-9 * time.Hour, 24 * time.Hour} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"age":"30"}`)
+		s.Write(1, "P", "triage", `{"category":"green"}`)
+		s.Offline(2)
+		s.Write(1, "P", "vitals", `{"spo2":80}`)
+		s.Write(2, "P", "vitals", `{"spo2":98}`)
+		e := misdate(s, by)
+		e.Fields = e.Fields.WithCircumstances(event.ClockUnchecked)
+		p := patient(t, s, "P")
+		equal(t, "flagged, and alerted", []bool{p.Flag != nil, alertsOfKind(p, "clock") == 1}, []bool{true, true})
+	}
+}
+
+func TestAReturnThatOnlyADoubtedClockHidesGoesUnderToSort(t *testing.T) {
+	for _, kind := range []string{"vitals", "drug_dose", "triage"} {
+		for _, seen := range []bool{false, true} {
+			s := clinictest.New()
+			s.Write(1, "P", "register", `{"admit":true}`)
+			s.Now = s.Now.Add(12 * time.Hour)
+			if !seen {
+				s.Offline(1)
+			}
+			s.Write(2, "P", kind, `{"pulse":140,"drug":"morphine"}`)
+			e := misdate(s, -5*time.Hour)
+			e.Fields = e.Fields.WithCircumstances(event.ClockUnchecked) // it was set back while the phone slept
+			s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 3*time.Hour))
+			listing, _ := site(s).Within(s.Thin, clinic.Need{SkipLeft: true})
+			listed, _, err := listing.AnyInCare("P")
+			equal(t, fmt.Sprint(kind, ", seen: ", seen), []any{len(patient(t, s, "P").ToSort), listed, err}, []any{1, true, nil})
 		}
 	}
 }

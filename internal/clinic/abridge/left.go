@@ -29,7 +29,7 @@ func (a *abridger) dropBeforeDischarge(entries []event.Entry) []event.Entry {
 	for i := range entries {
 		e := &entries[i]
 		routine := record.Observation(e.Kind) || record.KindOf(e.Kind) == record.KindDose
-		if !a.sieved.Has(i, e) && routine && i < end && e.Time <= left && !e.Fields.WrittenWhile(event.ClockSetBack) {
+		if !a.sieved.Has(i, e) && routine && i < end && e.Time <= left && !e.Fields.WrittenWhile(event.ClockSetBack|event.ClockUnchecked) {
 			a.omit(e)
 			a.assumedLeft = true
 		} else {

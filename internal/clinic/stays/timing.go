@@ -64,9 +64,14 @@ func leftBy(discharge *record.Record) int64 {
 	return discharge.CareTime()
 }
 
-// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. Doses and vital signs count only if a clock was plainly wrong,
-// since a discharge does not name each of them, and the list of patients does not read them.
+// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. Care whose own clock is unchecked may follow paperwork that knew
+// of it, since a phone cannot tell that it was set back in its sleep. Other doses and vital signs count only if a clock was
+// plainly wrong, since a discharge does not name each of them, and the list of patients does not read them.
 func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
+	if r.UncheckedTime() && showsPresence(r) {
+		stampedSince := r.Position.Seq == 0 || r.Entry.Stamped*1000 > other.CareTime()
+		return t.MayBeLater(r, other) || other.DoneEarlier() && stampedSince
+	}
 	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))
 }
 

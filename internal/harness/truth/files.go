@@ -24,6 +24,7 @@ func (g *game) judgeFiles() {
 			continue
 		}
 		for _, f := range patients {
+			p.alerts += len(g.apiChart(f.band).Alerts)
 			hearing{g, p, patientsFile, "the file", f}.listed(listed)
 			hearing{g, p, fhirFile, "the file", f}.requests(statuses)
 			hearing{g, p, dailyReport, "the report", f}.counts(counted, uncounted)

@@ -66,11 +66,10 @@ func (g *game) judgeStory(p *playing, boards map[string]board) {
 	if patients == nil {
 		g.judgeOutstanding(p, boards)
 	}
-	p.toSort, p.alerts = false, 0
+	p.toSort = false
 	for _, f := range patients {
 		whole := g.apiChart(f.band)
 		p.toSort = p.toSort || whole.needsSorting()
-		p.alerts += len(whole.Alerts)
 		if shareABand(patients) {
 			g.judgeSharedBand(p, f, boards)
 			continue

@@ -106,7 +106,7 @@ type playing struct {
 	mistimed bool // a record has the time of a clock that nothing could put right
 	failed   bool
 	toSort   bool // when it was last judged
-	alerts   int  // likewise
+	alerts   int  // at the end
 }
 
 // among gives the recorded acts that a chart shows.
