@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -160,4 +161,17 @@ func TestAReturnThatOnlyADoubtedClockHidesGoesUnderToSort(t *testing.T) {
 			equal(t, fmt.Sprint(kind, ", seen: ", seen), []any{len(patient(t, s, "P").ToSort), listed, err}, []any{1, true, nil})
 		}
 	}
+}
+
+func TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"admit":true}`)
+	s.Offline(1)
+	s.Now = s.Now.Add(12 * time.Hour)
+	s.Write(2, "P", "vitals", `{"pulse":140}`)
+	s.Now = s.Now.Add(5 * time.Hour)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	e := misdate(s, -3*time.Hour) // it waited eight hours for a server, on a clock that was five hours fast
+	e.Fields = e.Fields.WithCircumstances(event.ClockUnchecked)
+	knownbug.Expect(t, "N764", patient(t, s, "P").InCare(), "the patient is on no board")
 }

@@ -10,6 +10,6 @@
 
 Hiding that card while a patient's hazard is decided was rejected: it would return at their discharge, and other wards would keep it.
 
-**Test.** `charts.test.js`.
+**Test.** `charts.test.js`. `rebuild.test.js` no longer acknowledges the third card, and some tests' units gained an expiry.
 
 **Cost.** One more press for a unit with no expiry. Such a hazard has the new field `unit`.

@@ -69,7 +69,7 @@ In that last run, 98 of the 12,872 stories in the app with no outage and no slip
 
 ## What is left
 
-Each batch brought a new kind of story, so expect more. The judge does not cover these three:
+Each batch brought a new kind of story, so expect more. These three were left then, and were since fixed as X3 and [R9](R9-doubted-clock-hides-return.md):
 
 - In that last story, the chart is still wrong until the earlier arrival is typed. Its records until then are those of one stay that was typed up from paper.
 - A return whose only records are doses or vital signs goes by the clocks, unless one was plainly wrong.

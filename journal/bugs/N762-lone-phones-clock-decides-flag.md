@@ -4,6 +4,6 @@
 
 **Cause.** `TimeInDoubt` trusted the stamp of any record without the flag `NoServer`. But a phone sets that flag only while it is in touch with a hub. The fold's tests set it by hand, and so hid this.
 
-**Fix.** A phone's own word that its clock went back is enough.
+**Fix.** A phone's own word that its clock is in doubt is enough. The first try took only a clock that went back, and so missed a fast one.
 
-**Test.** `a-lone-phones-set-back-clock-decides-a-flag.json`.
+**Tests.** `TestALonePhonesWrongClockHidesNoFlag`, and `a-lone-phones-set-back-clock-decides-a-flag.json`.

@@ -4,7 +4,7 @@
 
 **Cause.** The balance added up records, and not bags.
 
-**Fix.** `blood/repeats.go`. In those two cases only the later volume counts. Any other repeat counts twice and says so in an alert.
+**Fix.** `blood/repeats.go`. In those two cases only the later volume counts. Any other second volume counts twice and says so in an alert.
 
 **Not taken.** Counting every bag once. A child is often given one bag in parts, and staff would have had no way to make that right.
 

@@ -194,7 +194,7 @@ test("charts and papers", async (t) => {
     await write("R-4", "referral_received", { from: "Hill", lacks: ["records"] });
     await a.openChart("R-4");
     await a.sees("Came with a referral that may be incomplete");
-    await a.sees("This chart has all that was recorded here");
+    await a.sees("This site's own records are up to date");
   });
 
   await t.test("a second triage at Mass casualty leaves the patient in their bed", async () => {

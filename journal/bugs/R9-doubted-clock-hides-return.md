@@ -1,0 +1,20 @@
+# R9. A doubted clock hides a return
+
+**Found by** a review. N570 left two ways for a patient who was back to be on no board. The return had only doses or vital signs. Or a clock was set back while its phone slept, and the discharge was then typed from paper.
+
+**Cause.** Doses and vital signs went by any clock that was not plainly wrong. And paperwork that knew of a record outranked it, unless its phone had seen the clock go back, which a sleeping phone cannot.
+
+**Fix.** Any care from an unchecked clock may follow a discharge, unless its stamp or a discharge written at the time rules that out. Lists of patients no longer skip such records.
+
+N570 feared that this would flood To sort. On the same 2,000 stories from seed 30200000, it did not:
+
+| Rule | Stories that end under To sort | Answers that differ from the truth, and are marked |
+| --- | --- | --- |
+| Before | 160 | 3,885 |
+| Doses and vital signs count | 160 | 3,890 |
+| And against paperwork too | 160 | 3,911 |
+
+**Test.** `TestAReturnThatOnlyADoubtedClockHidesGoesUnderToSort`. The judge draws neither kind of return.
+
+**Left, as N764.** A return of only doses or vital signs is still missed if it is the discharge's clock alone that is unchecked. `TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort` is expected to fail.
+Doubting that was not tried: a discharge does not name each dose, so it would seem to put every earlier one under To sort.
