@@ -6,7 +6,7 @@
 
 **Fix.** Any care from an unchecked clock may follow a discharge, unless its stamp or a discharge written at the time rules that out. Lists of patients no longer skip such records.
 
-N570 feared that this would flood To sort. On the same 2,000 stories from seed 30200000, it did not:
+N570 feared that this would flood To sort. On 2,000 stories from seed 30200000, the first version did not:
 
 | Rule | Stories that end under To sort | Answers that differ from the truth, and are marked |
 | --- | --- | --- |
@@ -14,7 +14,11 @@ N570 feared that this would flood To sort. On the same 2,000 stories from seed 3
 | Doses and vital signs count | 160 | 3,890 |
 | And against paperwork too | 160 | 3,911 |
 
+**What failed.** Those stories have too few doses to show the cost. `TestFourHoursWithNoServerRaiseFewAlertsAndStoreLittleMore` did: 12 of 110 patients had a needless alert. So the rule now spares records whose phones were both in touch with a hub, and paperwork that is under 30 minutes late.
+
+**Cost.** After an outage in which phones slept, a discharge goes under To sort if it was typed later than that, or missed a lone phone's dose. That was not measured at a full site's load.
+
 **Test.** `TestAReturnThatOnlyADoubtedClockHidesGoesUnderToSort`. The judge draws neither kind of return.
 
-**Left, as N764.** A return of only doses or vital signs is still missed if it is the discharge's clock alone that is unchecked. `TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort` is expected to fail.
+**Left, as N764.** A return of only doses or vital signs is still missed if it is the discharge's clock alone that is unchecked, or if the two phones were in touch with different hubs. `TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort` is expected to fail.
 Doubting that was not tried: a discharge does not name each dose, so it would seem to put every earlier one under To sort.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 )
 
 // timing says on which side of an arrival or a discharge a record lies.
@@ -64,13 +65,24 @@ func leftBy(discharge *record.Record) int64 {
 	return discharge.CareTime()
 }
 
-// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. Care whose own clock is unchecked may follow paperwork that knew
-// of it, since a phone cannot tell that it was set back in its sleep. Other doses and vital signs count only if a clock was
-// plainly wrong, since a discharge does not name each of them, and the list of patients does not read them.
+// ownClockMayHide reports whether care from an unchecked clock may have followed a discharge.
+func (t timing) ownClockMayHide(r, discharge *record.Record) bool {
+	switch {
+	case !r.UncheckedTime() || !showsPresence(r), r.Position.Seq != 0 && r.Entry.Stamped*1000 <= discharge.CareTime():
+		return false
+	case discharge.Written()-discharge.CareTime() > record.OnTime.Milliseconds():
+		return true // even if that paperwork knew of it, since a phone cannot tell that it was set back in its sleep
+	}
+	// Among phones that are in touch, whoever gave care after a discharge would have been shown that.
+	inTouch := r.Entry.Fields.WrittenWhile(event.InTouch) && discharge.Entry.Fields.WrittenWhile(event.InTouch)
+	return !inTouch && t.MayBeLater(r, discharge)
+}
+
+// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. Doses and vital signs count only if their own clock is unchecked,
+// or either was plainly wrong, since a discharge does not name each of them, and the list of patients does not read the rest.
 func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
-	if r.UncheckedTime() && showsPresence(r) {
-		stampedSince := r.Position.Seq == 0 || r.Entry.Stamped*1000 > other.CareTime()
-		return t.MayBeLater(r, other) || other.DoneEarlier() && stampedSince
+	if t.ownClockMayHide(r, other) {
+		return true
 	}
 	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))
 }

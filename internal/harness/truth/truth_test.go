@@ -57,7 +57,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"the list drops allergies, and raises an alert", apiBoard, `"allergies":\[\{[^\]]*\]`, `"to_sort":[{}]`, "API board: allergies"},
 		{"a dose is due at the wrong time", apiChart, `"due_at":180`, `"due_at":179`, "API chart: when a dose is due: scheduled"},
 		{"a hazard is left off the app's board", appBoard, `"hazards"`, `"others"`, "app board: hazards of blood"},
-		{"a split is ignored", "write", `"kind":"split"`, `"kind":"note"`, "API chart: an open order is listed"},
+		{"a split is ignored", "write", `"kind":"split"`, `"kind":"note"`, "API chart: triage"},
 		{"a flag is left off the app's board", appBoard, `"flag"`, `"other"`, "app board: flag"},
 		{"the summary lacks a tourniquet", appPaper, `"tourniquet"`, `"other"`, "summary: tourniquets"},
 		{"the balance is ten times too high", appFluids, `"in":(\d+)`, `"in":${1}0`, "fluid balance: fluids in"},
