@@ -10,6 +10,7 @@
 
 **Test.** A step of `TestAChangedKitRebuildsTheSiteAndTheOldOneMakesNoServer`.
 
-**What failed, or was set aside.** The console still cannot test the new kit's page before the old kit ends. `kit check` without `--data` finds its typing mistakes.
+**The new kit's page.** The console's only box for it also ended the old kit. **Only test this copy** now compares what is typed with the kit that was just made, and `web/test/kit.test.js` does so.
+Taking any kit that follows the server's was set aside: the page of an abandoned change would pass.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 // The kit and two phones are stolen. The operator revokes those, and changes the kit with the agreement of two others.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { screenshot } from "./browser.js";
@@ -53,6 +54,13 @@ test("the console changes the kit, and browsers rebuild a server of the new one"
   await page.getByLabel("Kit file").setInputFiles(site.kit);
   await press(page, "End the old kit");
   await page.getByText("not a new one").waitFor();
+  await press(page, "Only test this copy");
+  await page.getByText("is another kit").waitFor();
+  const [printed] = await Promise.all([page.waitForEvent("download"), press(page, "Save its page")]);
+  await page.getByText("I only have the printed page").click();
+  await page.getByLabel("The kit, typed").fill(readFileSync(await printed.path(), "utf8"));
+  await press(page, "Only test this copy");
+  await page.getByText("That copy of the new kit is sound").waitFor();
   await page.getByLabel("Kit file").setInputFiles(newKit);
   await press(page, "End the old kit");
   await page.getByText("The kit is changed").waitFor();

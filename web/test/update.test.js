@@ -70,17 +70,20 @@ async function installFrom(t, url) {
 
 test("an update that overlaps another, and a restart, still leaves an app that opens with no server", async (t) => {
   const server = await standIn(t, "first");
-  const { page, until, reopen } = await installFrom(t, server.url);
+  const { page, until, ask, reopen } = await installFrom(t, server.url);
   server.upgrade("second");
   await page.evaluate("r.update()");
   await until("r.waiting");
+  assert.deepEqual(await ask({}), ["first", true]);
+  await ask({ release: releaseOf("second") });
 
   server.upgrade("third");
-  const [[heldUp]] = await Promise.all([once(server.http, "/app/last?v=third&update"), page.evaluate("r.update()")]);
+  const askForThird = `r.active.postMessage(${JSON.stringify({ release: releaseOf("third") })})`;
+  const [[heldUp]] = await Promise.all([once(server.http, "/app/last?v=third&update"), page.evaluate(askForThird)]);
   assert.equal(await reopen(), "second");
   await page.evaluate("navigator.serviceWorker.getRegistration().then((r) => { self.r = r })");
   heldUp.end("third");
-  await until("!r.installing");
+  await eventually(async () => assert.deepEqual(await ask({}), ["third", true]));
   server.stop();
   assert.equal(await reopen(), "third");
   assert.equal(await page.evaluate("fetch('/app/last').then((file) => file.text())"), "third");

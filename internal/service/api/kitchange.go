@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"net/http"
 
 	"lifeboat/internal/core/server"
@@ -61,4 +63,17 @@ func (a *api) finishKitChange(w http.ResponseWriter, r *http.Request) error {
 		return reply.JSON(w, http.StatusAccepted, progress)
 	}
 	return reply.JSON(w, http.StatusOK, progress)
+}
+
+// checkCopyOf tests a copy of a new kit, such as its retyped page, while the old kit is still the site's.
+func checkCopyOf(original, text string) error {
+	want, errOriginal := kit.Parse([]byte(original))
+	got, err := kit.Parse([]byte(text))
+	if err := cmp.Or(errOriginal, err); err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	if !bytes.Equal(got.Marshal(), want.Marshal()) {
+		return reply.Errorf(http.StatusUnprocessableEntity, "that is another kit, and not the one that has just been made")
+	}
+	return nil
 }

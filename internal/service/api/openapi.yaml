@@ -1092,7 +1092,11 @@ paths:
       operationId: checkKit
       summary: Check that a copy of the kit is sound, and this site's
       x-role: operator
-      requestBody: { $ref: "#/components/requestBodies/Kit" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [kit], properties: { kit: { type: string }, original: { type: string, description: "A new kit to compare it with, in place of the site's" } } }
       responses:
         "204": { description: It is }
         default: { $ref: "#/components/responses/Refusal" }

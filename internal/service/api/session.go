@@ -131,11 +131,14 @@ func (a *api) signOut(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) checkKit(w http.ResponseWriter, r *http.Request) error {
-	var in struct{ Kit string }
-	if err := reply.Decode(w, r, &in); err != nil {
-		return err
+	var in struct{ Kit, Original string }
+	err := reply.Decode(w, r, &in)
+	if err == nil && in.Original != "" {
+		err = checkCopyOf(in.Original, in.Kit)
+	} else if err == nil {
+		_, err = a.matchKit(in.Kit)
 	}
-	if _, err := a.matchKit(in.Kit); err != nil {
+	if err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

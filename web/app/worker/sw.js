@@ -92,8 +92,13 @@ function tidy() {
   });
 }
 
+/**
+ * A browser takes this script from anyone who has a certificate for the address, as a revoked server does. So it brings
+ * only a phone's first release. A page names each later one, once the engine has checked who signed for it.
+ */
 async function install() {
   const first = !(await pointer());
+  if (!first && (await lacking(await newest())).length === 0) return; // with files lost, no page may be able to ask
   await keep(release, "");
   // A worker that keeps no pointer would go on serving its own release, which the server no longer admits.
   if (first) await worker.skipWaiting();

@@ -87,9 +87,10 @@ function keepKit(place, made) {
   const steps = [
     [download("Save the new kit", "lifeboat-new.kit", made.kit), " to a USB stick."],
     [download("Save its page", "lifeboat-new-kit.txt", made.page), " and print it. Then delete the file."],
-    ["Choose the saved kit below. Until then the old kit works too."],
+    ["Test the printed page, by typing it in below."],
+    ["Choose the saved kit, and end the old one. Until then the old kit works too."],
   ].map((step) => h("li", {}, ...step));
-  fill(place, card("Keep two copies of the new kit", h("ol", {}, steps), finishForm(place)));
+  fill(place, card("Keep two copies of the new kit", h("ol", {}, steps), finishForm(place, made.kit)));
 }
 
 /**
@@ -110,8 +111,11 @@ async function tryToFinish(kit) {
   }
 }
 
-/** @param {HTMLElement} place */
-function finishForm(place) {
+/**
+ * @param {HTMLElement} place
+ * @param {string} [original] The kit that has just been made.
+ */
+function finishForm(place, original) {
   const [input, progress] = [kitInput(), h("p", { role: "status" })];
   async function finish() {
     const kit = await input.read();
@@ -128,7 +132,12 @@ function finishForm(place) {
     ].map((step) => h("li", {}, step));
     fill(place, card("The kit is changed", h("ol", {}, next)));
   }
-  return form("End the old kit", finish, input.element, progress);
+  async function test() {
+    fill(progress);
+    await call("POST", "kit-checks", { kit: await input.read(), original });
+    fill(progress, "That copy of the new kit is sound.");
+  }
+  return [form("End the old kit", finish, input.element, progress), original && form("Only test this copy", test)];
 }
 
 /** @param {Status} status */

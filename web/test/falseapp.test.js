@@ -1,0 +1,69 @@
+// A server that the roster has revoked comes back at the site's address, with a changed app.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Phone } from "./phone.js";
+import { binary, eventually, Site } from "./site.js";
+
+/** @typedef {[string, string]} Change Some text in the program, and what replaces it. */
+
+/** @type {Change} */
+const otherPage = ["<title>Lifeboat</title>", "<title id=x>-</title>"];
+/** @type {Change} */
+const otherWorker = ["const first = !(await pointer());", "const first = true;"];
+
+/**
+ * Copies the program, with changes to the app that is inside it.
+ * @param {string} path
+ * @param {Change[]} changes
+ */
+function changedProgram(path, changes) {
+  const program = readFileSync(binary);
+  for (const [text, other] of changes) {
+    assert.ok(program.includes(text));
+    for (let at; (at = program.indexOf(text)) >= 0;) program.write(other.padEnd(text.length), at);
+  }
+  writeFileSync(path, program, { mode: 0o700 });
+  return path;
+}
+
+test("a revoked server", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
+  t.after(() => phone.close());
+  const [stolen, key] = [site.data, JSON.parse(site.run("status", "--json")).servers[0].key];
+  const statement = () => phone.page.evaluate("fetch('/about.json').then((answer) => answer.text())");
+  const signed = JSON.stringify({ signed: await statement() });
+  await site.stop();
+  site.data = join(site.folder, "replacement");
+  await site.serve("--kit", site.kit);
+  await eventually(() => site.run("revoke", "server", "--kit", site.kit, key));
+  const check = `import("/app/engine.js").then(({ call }) => call("checkStatement", ${signed}))`;
+  await eventually(() => assert.rejects(phone.page.evaluate(check), /revoked/));
+
+  /** @param {...Change} changes */
+  async function changesTheApp(...changes) {
+    await site.stop();
+    [site.data, site.binary] = [stolen, changedProgram(join(site.folder, `program-${changes.length}`), changes)];
+    await site.serve();
+    // It gives out no update while it waits for a phone.
+    await eventually(() => site.run("write-off", "phone", "red"));
+    await eventually(() => assert.notEqual(JSON.parse(site.run("status", "--json")).state, "rebuilding"));
+    // A browser looks for a new worker by itself, whenever the app is opened.
+    await phone.page.evaluate("navigator.serviceWorker.ready.then((r) => r.update()).then((r) => { self.r = r })");
+    await eventually(async () => assert.ok(await phone.page.evaluate("!r.installing")));
+    await site.stop();
+    await phone.reload();
+    return (await phone.page.locator("title#x").count()) > 0;
+  }
+
+  await t.test("cannot have the app's own worker take its release", async () => {
+    assert.ok(!(await changesTheApp(otherPage)));
+  });
+
+  await t.test("cannot replace the worker", { todo: "R7" }, async () => {
+    assert.ok(!(await changesTheApp(otherPage, otherWorker)));
+  });
+});
