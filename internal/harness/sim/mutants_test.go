@@ -12,7 +12,7 @@ var mutants = []struct {
 	edits  []edit
 }{
 	{"1 a restart resumes its term", check.ErrReordered, []edit{
-		{"core/terms/terms.go", "func (t *Terms) Begin() bool {", `func (t *Terms) Begin() bool {
+		{"core/terms/terms.go", "func (t *Terms) Begin(logEnd *roster.Logged) bool {", `func (t *Terms) Begin(logEnd *roster.Logged) bool {
 			if key, _ := t.roster.ServerOf(t.roster.Highest()); t.last == 0 && key == t.cfg.Identity.Cert.Key {
 				t.last = t.roster.Highest()
 				t.open = t.last

@@ -41,14 +41,25 @@ function found({ entries, more, missing, unsafe, away, cuts }) {
     moment(time),
     [h("bdi", {}, who || "Unnamed"), !verified && h("span", { class: "quiet" }, " (no PIN)")],
     phone ? h("bdi", {}, phone) : h("span", { class: "quiet" }, "The server"),
-    h("span", { class: action === "overrode_note" && "warn" }, action === "exported" && chart ? "Took this patient's records" : (actions[action] ?? action)),
+    h(
+      "span",
+      { class: action === "overrode_note" && "warn" },
+      action === "exported" && chart ? "Took this patient's records" : (actions[action] ?? action),
+    ),
     h("bdi", {}, chart?.key),
     h("bdi", {}, detail),
   ]);
   return [
     h("h2", { role: "status" }, `${more ? "The newest " : ""}${count(rows.length, "line")} of the log`),
-    missing > 0 && h("p", { class: "problem" }, `Lines that have not come back from the phones: at least ${number(missing)}.`),
-    cuts.map(({ from, until }) => h("p", { class: "quiet" }, `An earlier server's last lines may be lacking, between ${moment(from)} and ${moment(until)}.`)),
+    missing > 0 &&
+      h("p", { class: "problem" }, `Lines that have not come back from the phones: at least ${number(missing)}.`),
+    cuts.map(({ from, until }) =>
+      h(
+        "p",
+        { class: "quiet" },
+        `An earlier server's last lines may be lacking, between ${moment(from)} and ${moment(until)}.`,
+      ),
+    ),
     unsafe > usuallyUnsafe &&
       h(
         "p",
