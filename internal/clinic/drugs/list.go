@@ -49,14 +49,16 @@ type List struct {
 // An order is an Order with its records.
 type order struct {
 	Order
-	record  *record.Record
-	stop    *record.Record // the earliest that has stopped it, or nil
-	name    *name
-	doses   []*dose
-	unfiled []*dose        // those that may be its own
-	parted  record.History // its record and its latest dose, if that is on another chart
-
-	replaces *record.Record // its last version, if FHIR has sent it again
+	record      *record.Record
+	stop        *record.Record  // the earliest that has stopped it, or nil
+	earlier     *order          // the one before it of its course, or nil
+	lastSent    string          // the last dose that a referral gave its course
+	delays      map[string]bool // as in record.Offer
+	name        *name
+	doses       []*dose
+	unfiled     []*dose        // those that may be its own
+	parted      record.History // its record and its latest dose, if that is on another chart
+	lastVersion *record.Record // the one that it replaced, if FHIR has sent it again
 }
 
 // A dose is a Dose with its record and its order.
@@ -83,6 +85,7 @@ func Fold(c Chart, table *Table) *List {
 	l.replaceVersions()
 	l.endOrders()
 	l.readDoses()
+	l.readCourses()
 	l.adoptParted()
 	l.fileDoses()
 	for _, o := range l.orders {

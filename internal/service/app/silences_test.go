@@ -21,6 +21,7 @@ import (
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/english"
 )
@@ -406,6 +407,30 @@ func TestADoseThatAwaitsReviewKeepsItsChartInDoubtUntilItIsRejected(t *testing.T
 		w.do(func(srv *server.Server) { must(0, srv.RejectEvents([]event.ID{id})) })
 		w.work(30 * time.Second)
 		w.wantEverywhere(drugs.DueYes)
+	})
+}
+
+func TestAReplacementKnowsWhichChartsAwaitedReview(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.cfg.Dealer = unlock.NewDealer([32]byte{1})
+		w.replace()
+		w.work(time.Minute)
+		w.bea.write("P-9", "register", `"body":{"name":"Other","ward":"A"}`)
+		w.do(func(srv *server.Server) { must(0, srv.Revoke("amal")) })
+		w.amal.write("P-1", "drug_dose", `"body":{"drug":"morphine"}`)
+		w.work(time.Minute)
+		w.amal.Close()
+		w.replace()
+		w.bea.use(2*time.Minute, onScreen)
+		for key, awaits := range map[string]bool{"P-1": true, "P-9": false} {
+			if said := english.Of(w.bea.chartOf(key).Lacks); strings.Contains(said, "await review") != awaits {
+				t.Errorf("%s says %q", key, said)
+			}
+		}
+		w.bea.wantDue(drugs.DueUnknown)
+		w.do(func(srv *server.Server) { must(0, srv.WriteOffPhone("amal", true)) })
+		w.bea.use(time.Minute, onScreen)
+		w.bea.wantDue(drugs.DueYes)
 	})
 }
 
