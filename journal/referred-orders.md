@@ -21,6 +21,6 @@ A copy is written once, and a cover for every file. So whatever can change after
 ## What the judge found
 
 `TestDrawnJourneysCarryOrdersAndVitalSigns` draws 50 steps. It continues offers, and compares each with the sender's order. The code from before these fixes fails 110 of its first 150 stories.
-Our versions failed 18 of 1,000, then 5 of 3,000, 7 of 2,500, 1 of 8,000 and 3 of 16,000. Most of the later ones had two sites with their own orders of one drug, since a site takes another's dose for that of an order which it typed again.
+Our versions failed 18 of 1,000, then 5 of 3,000, 7 of 2,500, 1 of 8,000, 3 of 16,000 and 1 of 30,000. The last passed 15,000 fresh ones. Most of the later ones had two sites with their own orders of one drug, since a site takes another's dose for that of an order which it typed again.
 
 It draws no wrong clocks, unfiled doses, blood, or two wards at once. Those have written cases. It compares times only when both sites have the same doses.

@@ -70,7 +70,7 @@ func (g *gatherer) addDoses() {
 		}
 		body[record.FieldShape] = cmp.Or(o.Shape, r.Field(record.FieldShape))
 		line := g.addCurrent(r, "", record.KindDose, d.At, body)
-		line.Course = g.id.abroad(course)
+		line.Course = g.id.abroad(cmp.Or(r.Field(record.FieldCourse), course)) // a copy may be under an order here only by a guess
 		line.Saw = g.seenBy(r, slices.DeleteFunc(slices.Clone(foreign), func(other *record.Record) bool {
 			named := drugs.DrugOf(cmp.Or(other.Referred(), other))
 			return named != "" && !g.drugs.SameDrug(named, drug)

@@ -50,12 +50,15 @@ func TestDrawnJourneysKeepOneTrueChart(t *testing.T) {
 }
 
 func TestDrawnJourneysWithTasksThatEndWithTheirStay(t *testing.T) {
-	drawJourneys(t, 40, func(j *journey) { j.step("other") })
+	drawJourneys(t, 40, func(j *journey) { j.step("other") }, 227382, 229208)
 }
 
-func drawJourneys(t *testing.T, steps int, step func(*journey)) {
+// drawJourneys plays the seeds that the flags ask for, and some that once failed.
+func drawJourneys(t *testing.T, steps int, step func(*journey), seeds ...uint64) {
 	for n := range *journeys {
-		seed := *firstJourney + n
+		seeds = append(seeds, *firstJourney+n)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, _ := newRegion(t)
