@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -110,7 +111,8 @@ func judgeNamed(s view, v *Verdict) {
 	}
 }
 
-// judgePositionOrder allows an event to be early only if one that it is just before is of its phone, or names its phone.
+// judgePositionOrder allows an event to be early only if one that it is just before is of its phone, or names it or
+// a later one of its boot.
 // A chart may not show that other event, so only exports are held to this. An incomplete export may have only that event's
 // index. It must then list the two events as the final history does, which is itself held to the rule.
 func judgePositionOrder(s view, v *Verdict, final map[string]int) {
@@ -118,20 +120,28 @@ func judgePositionOrder(s view, v *Verdict, final map[string]int) {
 		return
 	}
 	next := s.Lines[len(s.Lines)-1]                   // the nearest later line that is in its place
-	needed := map[string]bool{phoneOf(next.ID): true} // the phones of the lines up to that one, and those that they name
+	needed := map[string]bool{phoneOf(next.ID): true} // the phones of the lines up to that one
+	named := slices.Concat(next.Replaces, next.Shown)
 	for _, line := range slices.Backward(s.Lines) {
 		early := next.Position.Before(line.Position)
 		place, lasted := final[line.ID]
 		asAtTheEnd := !s.settled() && lasted && place < final[next.ID]
-		v.hold(positionOrder, !early || needed[phoneOf(line.ID)] || asAtTheEnd, "%v is listed before %v", &line.Position, &next.Position)
+		v.hold(positionOrder, !early || needed[phoneOf(line.ID)] || reaches(named, line.ID) || asAtTheEnd, "%v is listed before %v", &line.Position, &next.Position)
 		if !early {
 			next = line
+			named = nil
 			clear(needed)
 		}
-		for _, id := range slices.Concat(line.Replaces, line.Shown, []string{line.ID}) {
-			needed[phoneOf(id)] = true
-		}
+		needed[phoneOf(line.ID)], named = true, append(append(named, line.Replaces...), line.Shown...)
 	}
+}
+
+// reaches reports whether any of some ids is one id, or a later one of its boot.
+func reaches(ids []string, id string) bool {
+	boot := id[:strings.LastIndex(id, "-")+1]
+	return slices.ContainsFunc(ids, func(other string) bool {
+		return strings.HasPrefix(other, boot) && cmp.Or(len(other)-len(id), strings.Compare(other, id)) >= 0
+	})
 }
 
 func phoneOf(id string) string {

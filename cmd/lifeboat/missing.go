@@ -72,7 +72,7 @@ func printMissing(w io.Writer, m server.Missing) error {
 		t.row("  %s-%d\t%d entries%s", r.First, r.Last.Seq, r.Entries, writtenOff(r.WrittenOff))
 	}
 	if len(m.Named) > 0 {
-		t.row("\nThese have not arrived, and are known only because other records name or follow them:")
+		t.row("\nThese have not arrived, and are known only because other records name or follow them. `write-off gap all` gives them up:")
 	}
 	for _, gap := range m.Named {
 		chart := "any chart"

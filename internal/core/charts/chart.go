@@ -156,7 +156,7 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 // Once that is written off, a chart that is begun later is clear.
 func (j judge) mayOwnUnsent(held ledger.Chart) bool {
 	return len(j.awaited) > 0 && held.NamesAwaited ||
-		slices.ContainsFunc(j.skipped, func(s history.Skipped) bool { return !s.WrittenOff || held.BegunAfter.Before(s.Before) })
+		slices.ContainsFunc(j.skipped, func(s history.Skipped) bool { return !s.WrittenOff || held.Begun/1000 <= s.Before/1000 })
 }
 
 // stateOf does not hold back a chart that has all its own entries, though others' are still coming.

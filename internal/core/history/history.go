@@ -43,6 +43,9 @@ type History struct {
 	claimed event.Spans               // those that ExtendOnClaim has been given
 	hearsay map[trust.Key]event.Spans // those that each server has signed for in other servers' terms
 
+	keptOut    keptOut
+	stampTimes map[event.Position]int64 // see stampedAt
+
 	inHand    event.Spans  // void positions whose events this server has
 	newInHand []event.Span // more of those, which come one at a time
 }
@@ -50,6 +53,7 @@ type History struct {
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
 func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache, options ledger.Options) *History {
 	h := &History{Roster: members, Runs: runs, Void: members.Void(), hearsay: map[trust.Key]event.Spans{}}
+	h.stampTimes = map[event.Position]int64{}
 	runs.Withhold(h.Excludes)
 	h.Ledger = ledger.Open(runs, fileCache, options)
 	h.Extend(runs.Holdings().Index)

@@ -25,3 +25,19 @@ func TestAClaimDoesNotExtendTheOpenTerm(t *testing.T) {
 		t.Errorf("the extent is %v, though the server has stamped nothing", h.Extent)
 	}
 }
+
+func TestAnEarlierReleasesWriteOffCoversItsPhonesHoles(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		h := historytest.New(t, "ann")
+		skipped := h.Site.Write(0, "never stamped")
+		h.Hold(h.Seal(h.Stamp(1), run.Whole))
+		change := roster.Change{WriteOff: &roster.WriteOff{Line: skipped.ID.Phone}}
+		if !old {
+			change.Stamped = h.Extent
+		}
+		h.Site.Change(change)
+		if unsent := h.Unsent(); unsent.WrittenOff.Has(skipped.ID) != old || unsent.Lost.Has(skipped.ID) == old {
+			t.Errorf("an old write-off (%v) leaves %+v", old, unsent)
+		}
+	}
+}

@@ -1,14 +1,16 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/core/order"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 // A write that no server here has stamped can still be known: another record names it, or its phone's later writes have
@@ -24,8 +26,12 @@ type Unsent struct {
 // Unsent leaves out the named writes while a page is absent, since they may be in that, and would be counted twice.
 func (h *History) Unsent() (unsent Unsent) {
 	var each []stretch.Range
+	off := h.Roster.UnsentWrittenOff()
 	for _, skip := range h.Skipped() {
 		each = append(each, skip.IDs...)
+		if skip.WrittenOff {
+			off = off.Union(skip.IDs)
+		}
 	}
 	if named := h.Named(); len(named) > 0 && len(h.unindexed()) == 0 {
 		for id := range named {
@@ -33,7 +39,7 @@ func (h *History) Unsent() (unsent Unsent) {
 		}
 	}
 	all := stretch.RangesOf(each...)
-	unsent.WrittenOff = all.Intersect(h.Roster.UnsentWrittenOff())
+	unsent.WrittenOff = all.Intersect(off)
 	for _, r := range all.Minus(unsent.WrittenOff) {
 		if author := h.Roster.Author(r.Phone); !author.WrittenOff || author.Revoked {
 			unsent.Awaited = append(unsent.Awaited, r)
@@ -61,23 +67,42 @@ func (h *History) unindexed() event.Spans {
 // Named is the writes with no stamp that other records name. An id in a body may be another system's, so it counts only
 // if it is that of one of the site's phones.
 func (h *History) Named() ledger.Awaited {
-	return h.Ledger.Awaited(h.Roster.Length(), func(id event.ID, byEdge bool) bool {
+	return h.Ledger.Awaited(h.Roster.Length()+h.keptOut.held, func(id event.ID, byEdge bool) bool {
 		_, enrolled := h.Roster.Member(id.Phone)
-		return (byEdge || enrolled) && !h.keepsOut(id)
+		return (byEdge || enrolled) && !h.idsKeptOut().Has(id)
 	})
 }
 
-// keepsOut reports whether a write has arrived, and awaits review or was rejected.
-func (h *History) keepsOut(id event.ID) bool {
-	accepted, held := h.Roster.Reviewed()[id]
-	return held && !accepted || h.Roster.Rejected(id)
+// keptOut is the writes that have arrived, and await review or were rejected. It may have accepted ones too.
+type keptOut struct {
+	ids    stretch.Ranges
+	held   int // how many NoteHeld has been given
+	roster int // its length when it was last read
+}
+
+// NoteHeld is for each write that this server holds for review. The roster lists only so many.
+func (h *History) NoteHeld(id event.ID) {
+	h.keptOut.ids.Add(id)
+	h.keptOut.held++
+}
+
+func (h *History) idsKeptOut() stretch.Ranges {
+	if k := &h.keptOut; k.roster != h.Roster.Length() {
+		k.roster = h.Roster.Length()
+		for _, id := range h.Roster.EverReviewed() {
+			if !k.ids.Has(id) {
+				k.ids.Add(id)
+			}
+		}
+	}
+	return h.keptOut.ids
 }
 
 // A Skipped is some writes with no stamp that came before one that has. Nothing says which charts they are on.
 type Skipped struct {
 	IDs        stretch.Ranges
-	Before     event.Position // they were written before this was stamped
-	WrittenOff bool           // all of them
+	Before     int64 // when that one was stamped, in Unix milliseconds
+	WrittenOff bool  // all of them
 }
 
 // Skipped leaves out the writes that are probably in an absent page, which is listed already. It leaves out a former site's
@@ -93,23 +118,35 @@ func (h *History) Skipped() (all []Skipped) {
 		if _, enrolled := h.Roster.Member(skip.First.Phone); !enrolled || slices.ContainsFunc(unindexed, between) {
 			continue
 		}
-		if ids := h.absentOf(skip); len(ids) > 0 {
-			all = append(all, Skipped{IDs: ids, Before: skip.Next, WrittenOff: len(ids.Minus(h.Roster.UnsentWrittenOff())) == 0})
+		hole := stretch.Only(skip.First)
+		hole.To = skip.Last
+		if ids := (stretch.Ranges{hole}).Minus(h.idsKeptOut()); len(ids) > 0 {
+			all = append(all, Skipped{IDs: ids, Before: h.stampedAt(skip.Next), WrittenOff: h.Roster.WrittenOffWhole(hole.Phone) || len(ids.Minus(h.Roster.UnsentWrittenOff())) == 0})
 		}
 	}
 	return all
 }
 
-// absentOf is a skip's writes, less those that are kept out.
-func (h *History) absentOf(skip order.Skip) stretch.Ranges {
-	const mostChecked = 1 << 12 // a faulty phone could make a skip endless
-	ids := stretch.Only(skip.First)
-	ids.To = skip.Last
-	var keptOut stretch.Ranges
-	for n := range min(ids.Len(), mostChecked) {
-		if id := ids.At(ids.From + uint32(n)); h.keepsOut(id) {
-			keptOut.Add(id)
+// stampedAt gives the time of a known entry's stamp in Unix milliseconds, or the end of time while that cannot be read.
+func (h *History) stampedAt(at event.Position) int64 {
+	if _, known := h.stampTimes[at]; !known {
+		read, _ := h.Ledger.Reader(at.Span())
+		entries, err := read()
+		if err != nil || len(entries) == 0 {
+			return math.MaxInt64
 		}
+		h.stampTimes[at] = entries[0].Stamped * 1000
 	}
-	return stretch.Ranges{ids}.Minus(keptOut)
+	return h.stampTimes[at]
+}
+
+// SkippedDoses says until when a skipped write could have been a dose. No write-off makes that less likely, so the doubt of
+// each order ends only with its next dose.
+func (h *History) SkippedDoses() []silence.Silence {
+	skipped := h.Skipped()
+	if len(skipped) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(skipped, func(a, b Skipped) int { return cmp.Compare(a.Before, b.Before) }).Before
+	return []silence.Silence{silence.AfterOutage(max(last, last+999))} // a stamp has only seconds
 }

@@ -28,8 +28,8 @@ type Chart struct {
 	Imported bool
 	// NamesAwaited is set likewise if any entry names an event that Ledger.Awaited last gave.
 	NamesAwaited bool
-	// BegunAfter is the latest position that is known to have been stamped before any of its entries was written.
-	BegunAfter event.Position
+	// Begun is when the first of its entries was written, in Unix milliseconds. It is the end of time if there is none.
+	Begun int64
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -80,7 +80,7 @@ type chartReader struct {
 }
 
 func (r *chartReader) read(thin event.Thinner, watch watcher) (_ Chart, err error) {
-	r.chart.BegunAfter = event.Position{Term: math.MaxUint64}
+	r.chart.Begun = math.MaxInt64
 	r.chart.Entries, r.chart.UnplacedAmong, err = r.history(thin, func(entries []event.Entry, decodedPage int) {
 		watch(entries, decodedPage)
 		r.clear(entries)
@@ -117,9 +117,7 @@ func (r *chartReader) noteExceptions(entries []event.Entry) {
 	for i := range entries {
 		r.chart.Imported = r.chart.Imported || entries[i].Fields.Get(event.TagFormerPositions) != ""
 		r.chart.NamesAwaited = r.chart.NamesAwaited || len(r.view.awaited.namedBy(&entries[i].Event, r.view.files.options)) > 0
-		if seen := entries[i].Seen.Last(); seen.Before(r.chart.BegunAfter) {
-			r.chart.BegunAfter = seen
-		}
+		r.chart.Begun = min(r.chart.Begun, entries[i].Time, entries[i].Stamped*1000+999)
 		switch e := &entries[i]; {
 		case r.view.order.Seconds[e.Position]:
 			second := *e

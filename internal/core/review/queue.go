@@ -48,6 +48,9 @@ type listing struct{ held, acts int }
 func OpenQueue(h *history.History, st store.Store) *Queue {
 	q := &Queue{history: h, store: st, sizes: held.List(st), lacked: map[event.ID][]event.Span{}, alike: map[[2]event.Position]bool{}}
 	q.sightings = map[event.ID]sighting{}
+	for _, id := range q.IDs() {
+		h.NoteHeld(id)
+	}
 	for _, size := range q.sizes {
 		q.bytes += size
 	}
@@ -69,6 +72,7 @@ func (q *Queue) Hold(e *event.Event) {
 	}
 	q.sizes[key] = held.Put(q.store, e)
 	q.bytes += q.sizes[key]
+	q.history.NoteHeld(e.ID)
 	q.history.NoteInHand(q.lacked[e.ID]...)
 	delete(q.lacked, e.ID)
 }

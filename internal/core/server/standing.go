@@ -83,7 +83,11 @@ func (s *Server) shown(standing Standing) Standing {
 	return standing
 }
 
-// silences is all that may hide a dose from a chart: silent phones, and records that await review.
+// silences is all that may hide a dose from a chart: silent phones, records that await review, and skipped writes.
 func (s *Server) silences(roll rollcall.Result) []silence.Silence {
-	return append(s.roll.Silences(roll), s.rebuild.review.Silences(s.clock.Believed())...)
+	all := append(s.roll.Silences(roll), s.rebuild.review.Silences(s.clock.Believed())...)
+	if !s.working() {
+		all = append(all, s.history.SkippedDoses()...)
+	}
+	return all
 }

@@ -140,6 +140,11 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 
+// EverReviewed is the events that have been listed for review, or rejected, in no order.
+func (r *Roster) EverReviewed() []event.ID {
+	return slices.AppendSeq(slices.Collect(maps.Keys(r.reviewed)), maps.Keys(r.rejected))
+}
+
 // Rejected reports whether an operator has rejected an event, and none has accepted it. An acceptance prevails
 // whichever came first, since it has put the event in the history.
 func (r *Roster) Rejected(id event.ID) bool { return r.rejected[id] && !r.reviewed[id] }

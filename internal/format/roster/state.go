@@ -11,37 +11,38 @@ import (
 
 // state is the logs folded in term order.
 type state struct {
-	members      []Member
-	byLine       map[event.PhoneID]int
-	byName       map[string]int
-	clones       []Clone
-	former       map[event.PhoneID]string // the wards of imported events' authors
-	later        map[event.PhoneID]bool   // those of them that the first import did not have
-	unchecked    Unchecked
-	unsentOff    stretch.Ranges
-	formerCopied []event.PhoneID
-	imports      imports
-	addresses    []string
-	standbys     []Standby
-	servers      []Sighting
-	certified    []trust.Cert // as sightings gave them, and not yet checked
-	dealing      Dealing
-	settings     map[string]string
-	carers       map[string]Carer  // by CarerKey
-	everCarers   map[string]string // the names of those, and of the removed
-	logged       []LogExtent
-	namesakes    []Namesake
-	noteKeys     []NoteKey
-	writtenOff   event.Spans
-	givenUp      event.Spans
-	closed       bool
-	archived     event.Spans
-	salvaged     event.Spans
-	traces       []RecordedTrace
-	relics       []Relic
-	reached      event.Spans
-	revoked      map[trust.Key]Revocation
-	opened       int64
+	members         []Member
+	byLine          map[event.PhoneID]int
+	byName          map[string]int
+	clones          []Clone
+	former          map[event.PhoneID]string // the wards of imported events' authors
+	later           map[event.PhoneID]bool   // those of them that the first import did not have
+	writtenOffWhole []event.PhoneID
+	unchecked       Unchecked
+	unsentOff       stretch.Ranges
+	formerCopied    []event.PhoneID
+	imports         imports
+	addresses       []string
+	standbys        []Standby
+	servers         []Sighting
+	certified       []trust.Cert // as sightings gave them, and not yet checked
+	dealing         Dealing
+	settings        map[string]string
+	carers          map[string]Carer  // by CarerKey
+	everCarers      map[string]string // the names of those, and of the removed
+	logged          []LogExtent
+	namesakes       []Namesake
+	noteKeys        []NoteKey
+	writtenOff      event.Spans
+	givenUp         event.Spans
+	closed          bool
+	archived        event.Spans
+	salvaged        event.Spans
+	traces          []RecordedTrace
+	relics          []Relic
+	reached         event.Spans
+	revoked         map[trust.Key]Revocation
+	opened          int64
 	kits
 	lineage
 	decisions
@@ -169,6 +170,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case c.WriteOff != nil:
 		r.noteDeparture(c.WriteOff.Line, c.Stamped)
 		r.writeOff(*c.WriteOff, c.Unsent)
+		r.noteWhole(*c.WriteOff, len(c.Stamped) == 0)
 	case len(c.Reached) > 0:
 		r.reached = r.reached.Union(c.Reached)
 	case len(c.Found) > 0:
@@ -241,6 +243,19 @@ func (r *Roster) writeOff(w WriteOff, unsent stretch.Ranges) {
 		r.givenUp = r.givenUp.Union(w.Gap)
 		r.unsentOff = r.unsentOff.Union(unsent)
 	}
+}
+
+// noteWhole follows a write-off. Those of releases up to 0.7.0 have no position.
+func (r *Roster) noteWhole(w WriteOff, old bool) {
+	r.writtenOffWhole = slices.DeleteFunc(slices.Clone(r.writtenOffWhole), func(line event.PhoneID) bool { return line == w.Line })
+	if old && !w.Undo && w.Line != 0 {
+		r.writtenOffWhole = append(r.writtenOffWhole, w.Line)
+	}
+}
+
+// WrittenOffWhole reports whether a phone was written off by a release that listed no skipped writes. That gave those up too.
+func (r *Roster) WrittenOffWhole(phone event.PhoneID) bool {
+	return slices.Contains(r.writtenOffWhole, phone)
 }
 
 // UnsentWrittenOff is the writes with no position that the operator has stopped waiting for. It is not to be changed.

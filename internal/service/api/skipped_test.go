@@ -2,6 +2,7 @@ package api
 
 import (
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -21,9 +22,12 @@ func withAPhoneGone(t *testing.T) (*site, event.ID) {
 func TestAHoleInAPhonesCountersIsListedAndMarksCharts(t *testing.T) {
 	t.Parallel()
 	s, skipped := withAPhoneGone(t)
+	s.write(0, line("P-1", "drug_order", `{"drug":"cefazolin","dose":"1 g","every_h":8}`))
+	s.await(v1+"charts/patient/P-1", fields{"patient.orders.0.due_state": "yes"})
 	later := event.Event{ID: skipped, Kind: "note", Entities: []event.Entity{{Type: "patient", Key: "P-2"}}, Body: []byte(`{}`)}
 	later.ID.Counter++
 	check(s.api.do(t.Context(), func(srv *server.Server) { must(srv.Import(later, 0)) }))
+	stamped := time.Now()
 	s.await(v1+"status", fields{"unsafe": "0", "except": "1 records that others name"})
 	s.expect(request{path: v1 + "missing"}, 200, fields{"named.0.id": skipped.String(), "named.0.author": "phone-3", "named.#": "1"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"": "may belong to this chart"})
@@ -32,11 +36,15 @@ func TestAHoleInAPhonesCountersIsListedAndMarksCharts(t *testing.T) {
 	s.stop()
 	s.replace()
 	s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
+	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, fields{"patient.orders.0.due_state": "unknown"})
 
 	s.do(request{path: v1 + "write-offs", body: `{"gaps":true}`})
-	newcomer := must(event.ParseWrite([]byte(line("P-3", "register", `{"ward":"1"}`))))
-	check(s.api.do(t.Context(), func(srv *server.Server) { must(srv.Submit("P-3", newcomer)) }))
-	s.await(v1+"status", fields{"state": "whole", "events": "3", "except": "1 missing entries, written off"})
+	time.Sleep(time.Until(stamped.Truncate(time.Second).Add(2 * time.Second))) // a stamp has only seconds
+	// An app's first write on a chart has seen nothing.
+	newcomer := event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: 1}, Time: time.Now().UnixMilli(), Kind: "register", Body: []byte(`{}`)}
+	newcomer.Entities = []event.Entity{{Type: "patient", Key: "P-3"}}
+	check(s.api.do(t.Context(), func(srv *server.Server) { must(srv.Import(newcomer, 0)) }))
+	s.await(v1+"status", fields{"state": "whole", "events": "4", "except": "1 missing entries, written off"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"": "may belong to this chart"})
 	s.expect(request{path: v1 + "charts/patient/P-3"}, 200, fields{"": "Nothing is missing"})
 }
