@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/core/history/historytest"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
 )
