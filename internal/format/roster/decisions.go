@@ -148,6 +148,11 @@ func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 // HeldCharts is those of the change that listed an event for review. Releases up to 0.7.0 gave none.
 func (r *Roster) HeldCharts(id event.ID) []byte { return r.heldCharts[id] }
 
+// EverReviewed is the events that have been listed for review, or rejected, in no order.
+func (r *Roster) EverReviewed() []event.ID {
+	return slices.AppendSeq(slices.Collect(maps.Keys(r.reviewed)), maps.Keys(r.rejected))
+}
+
 // Rejected reports whether an operator has rejected an event, and none has accepted it. An acceptance prevails
 // whichever came first, since it has put the event in the history.
 func (r *Roster) Rejected(id event.ID) bool { return r.rejected[id] && !r.reviewed[id] }
