@@ -63,3 +63,16 @@ func TestADoseThatFHIRSendsAgainAsAnErrorIsWithdrawn(t *testing.T) {
 	p := patient(t, s, "P")
 	knownbug.Expect(t, "N770", !p.Orders[0].Completed || len(p.Alerts) > 0, "the dose still counts as given, with no alert")
 }
+
+func TestABolusDoesNotHaltTheInfusionThatItIsGivenBeside(t *testing.T) {
+	for _, start := range []string{`"resourceType":"MedicationAdministration","id":"a","status":"in-progress"`, `"rate":"5 ml/h"`} {
+		s := clinictest.New()
+		s.Write(0, "P", "register", `{"admit":true}`)
+		order := s.Write(0, "P", "drug_order", `{"drug":"heparin","shape":"infusion","rate":"5 ml/h"}`)
+		s.Write(0, "P", "drug_dose", `{%s,"order":%q}`, start, order)
+		s.Now = s.Now.Add(time.Hour)
+		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"b","status":"completed","effectivePeriod":{"start":%q,"end":%q},"order":%q}`,
+			s.Now.Add(-3*time.Minute).Format(time.RFC3339), s.Now.Format(time.RFC3339), order)
+		equal(t, "whether it runs", patient(t, s, "P").Orders[0].RunningSince != 0, true)
+	}
+}

@@ -52,16 +52,42 @@ func isAmong(phrases []string, written string) bool {
 
 var betweenAllergies = strings.NewReplacer(";", ",", "،", ",", "؛", ",", "，", ",", "\n", ",", " and ", ",", " & ", ",", " et ", ",", " y ", ",")
 
+func dividesAllergens(r rune) bool { return r == '/' || r == '+' }
+
+// withoutAsides leaves out the shorthand for nausea and for a history, dates, and "antibiotics" after the name of their class.
+func withoutAsides(part string) string {
+	var kept []string
+	previous := ""
+	for word := range strings.FieldsFuncSeq(part, func(r rune) bool { return isSeparator(r) && !dividesAllergens(r) }) {
+		afterClass := slices.Contains([]string{"penicillin", "sulfa", "sulpha", "lactam", "cephalosporin", "macrolide", "quinolone"}, previous)
+		aside := word == "n/v" || word == "h/o" || words.Only(word, words.Digits+"/") && word != "/" || afterClass && strings.TrimSuffix(word, "s") == "antibiotic"
+		if previous = word; !aside {
+			kept = append(kept, word)
+		}
+	}
+	if previous == "" {
+		return part // such as "?"
+	}
+	return strings.Join(kept, " ")
+}
+
 // allergensIn divides an allergy's text into the items that it lists.
 func (t *Table) allergensIn(substance string) (items []*name) {
 	for part := range strings.SplitSeq(betweenAllergies.Replace(strings.ToLower(substance)), ",") {
-		oneDrug := t.drug(part).listed // as amoxicillin/clavulanate is
-		divides := func(r rune) bool { return (r == '/' || r == '+') && !oneDrug }
-		for item := range strings.FieldsFuncSeq(part, divides) {
-			if strings.TrimSpace(item) != "" {
-				items = append(items, t.name(item))
+		part = withoutAsides(part)
+		var pieces []*name
+		for piece := range strings.FieldsFuncSeq(part, dividesAllergens) {
+			if strings.TrimSpace(piece) != "" {
+				pieces = append(pieces, t.name(piece))
 			}
 		}
+		isCut := func(drug string) bool { // as amoxicillin/clavulanate would be
+			return !slices.ContainsFunc(pieces, func(piece *name) bool { return slices.Contains(piece.drugs, drug) })
+		}
+		if whole := t.name(part); slices.ContainsFunc(whole.drugs, isCut) {
+			pieces = []*name{whole}
+		}
+		items = append(items, pieces...)
 	}
 	return items
 }

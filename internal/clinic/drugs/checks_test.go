@@ -38,6 +38,12 @@ func TestEachAllergyInOneBoxIsCheckedOrSaidNotToBe(t *testing.T) {
 		{"Penicillin (as a child)", "morphine", ""},
 		{"penicillin antibiotics", "morphine", ""},
 		{"amoxicillin/clavulanate", "morphine", ""},
+		{"amoxicillin/clavulanate (rash)", "morphine", ""},
+		{"Codeine (N/V)", "ceftriaxone", ""},
+		{"h/o penicillin allergy", "morphine", ""},
+		{"penicillin - rash 03/2020", "morphine", ""},
+		{"N/V", "morphine", "was not recognised"},
+		{"antibiotics (?penicillin)", "gentamicin", "was not recognised"},
 	} {
 		w := newWard(t)
 		w.write("allergy", `{"substance":%q}`, c.allergy)
@@ -93,6 +99,8 @@ func TestAMaximumHoldsHoweverItsDrugIsWritten(t *testing.T) {
 		{"morphine | 10 mg\nmorphine inj | 100 mg IM", "morphine inj", "IV", "is over"},
 		{"morphine | 100 mg\nmorphine IV | 10 mg", "morphine", "IV", "is over"},
 		{"morphine | 100 mg\nmorphine PCA | 1 mg", "morphine", "IV", ""},
+		{"morphine IV | 0.2 mg/kg\nmorphine oral | 100 mg", "morphine", "oral", ""},
+		{"ketamine inj | 500 mg\nketamine | 50 mg IV", "ketamine inj", "IV", "is over"},
 		{"morphine | 100 mg", "morphine PCA", "IV", ""},
 		{"paracetamol | 1 g", "paracetamol suppository", "", ""},
 		{"lidocaine | 200 mg\nadrenaline | 1 mg", "lidocaine with adrenaline", "", ""},
@@ -208,5 +216,15 @@ func TestADoseCountsTowardsADailyMaximumUnlessItHasARowOfItsOwn(t *testing.T) {
 		w.write("drug_dose", `{"drug":"morphine","dose":"30 mg","route":"NG"}`)
 		w.wait(5 * time.Hour)
 		w.warns(want, "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
+	}
+}
+
+func TestAStricterRowForOneRouteLeavesTheDrugsOwnDailyMaximum(t *testing.T) {
+	for first, second := range map[string]string{"IV": "oral", "oral": "IV"} {
+		w := newWard(t)
+		w.table = "paracetamol | 4 g/day\nparacetamol IV | 3 g/day"
+		w.write("drug_dose", `{"drug":"paracetamol","dose":"3 g","route":%q}`, first)
+		w.wait(5 * time.Hour)
+		w.warns("5000 mg in 24 hours", "drug_dose", `{"drug":"paracetamol","dose":"2 g","route":%q}`, second)
 	}
 }

@@ -11,8 +11,10 @@ import (
 func withReportedChanges(doses []*dose) []*dose {
 	steps := slices.Clone(doses)
 	reports := map[string]*dose{} // the last under each id
+	running := false
 	for i, d := range doses {
-		r := d.record
+		r, wasRunning := d.record, running
+		running = d.Given
 		if !d.Given || r.Field("resourceType") != "MedicationAdministration" {
 			continue
 		}
@@ -29,6 +31,7 @@ func withReportedChanges(doses []*dose) []*dose {
 			change.At = max(d.At, r.Written())
 		}
 		switch {
+		case status == "completed" && was == "" && wasRunning && d.Rate == "": // a bolus, beside the infusion
 		// With neither an end nor an earlier report, "completed" is also how a start is recorded.
 		case halts(status) || status == "completed" && (ended || was == "in-progress" || halts(was)):
 			if ended {
@@ -36,7 +39,7 @@ func withReportedChanges(doses []*dose) []*dose {
 			}
 			change.Given, change.Reason = false, status
 			if !handedOver(&change, doses[i+1:]) {
-				steps = append(steps, &change)
+				steps, running = append(steps, &change), false
 			}
 		case resent && halts(was):
 			steps = append(steps, &change)

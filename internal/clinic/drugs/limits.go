@@ -56,11 +56,7 @@ func (t *Table) limitsOf(drug *name, route string) (all []limit) {
 		}
 		limits = slices.DeleteFunc(limits, func(l limit) bool { return compareRoutes(l.route, route) == differ })
 		for _, l := range limits {
-			// A title chooses among a drug's rows. It never leaves a dose with no maximum.
-			fitsBetter := func(other limit) bool {
-				return other.daily == l.daily && other.perKg == l.perKg && aptnessOf(other.manner, given) > aptnessOf(l.manner, given)
-			}
-			if slices.ContainsFunc(limits, fitsBetter) {
+			if slices.ContainsFunc(limits, func(other limit) bool { return other.displaces(l, given) }) {
 				continue
 			}
 			if t.generics[spellingKey(l.row)] != key || len(drug.drugs) > 1 {
@@ -72,8 +68,19 @@ func (t *Table) limitsOf(drug *name, route string) (all []limit) {
 	return all
 }
 
+// displaces reports whether a limit holds for a dose in place of another of the same drug. So a title chooses among a
+// drug's rows, and never leaves a dose with no maximum. A row that may describe the dose gives way only to one that
+// describes it better and allows more, and not if its maximum names a route.
+func (l limit) displaces(other limit, given manner) bool {
+	own, others := aptnessOf(l.manner, given), aptnessOf(other.manner, given)
+	if l.daily != other.daily || own <= others {
+		return false
+	}
+	return others == otherManner || other.route == "" && l.perKg == other.perKg && l.most.exceeds(other.most)
+}
+
 // countsTowards reports whether a dose of a drug counts towards one of its daily maximums. It does unless it was given
-// by another route than that maximum's, or the site's table has a daily maximum for it in another row.
+// by another route than that maximum's, or only other rows' daily maximums hold for it.
 func (t *Table) countsTowards(most limit, d *dose) bool {
 	route := d.asOrdered().Route
 	own := slices.DeleteFunc(t.limitsOf(d.name, route), func(l limit) bool { return !l.daily })

@@ -14,6 +14,8 @@ import (
 var (
 	// rangeMarks may stand between the first and the last of some beds.
 	rangeMarks = []string{"-", "–", "—", "‑", "−", "~", "...", "..", "…", " to ", " à ", " a ", " al ", " до ", " إلى ", " الى "}
+	// sidesOfBeds may follow one bed's number.
+	sidesOfBeds = strings.Fields("bis ter left right upper lower top bottom middle window door gauche droite haut bas izquierda derecha")
 	// severalBeds is the word "beds", as words.Fold gives it.
 	severalBeds = strings.Fields(words.Fold("beds cots lits camas ліжок ліжка أسرة"))
 )
@@ -61,7 +63,9 @@ func (w Ward) doubt(list string) string {
 	if i := slices.IndexFunc(w.Beds, mayBeSeveral); i >= 0 {
 		return fmt.Sprintf("“%.40s” is not plainly one bed%s", w.Beds[i], advice)
 	}
-	if only := w.Beds[0]; only == strings.TrimSpace(words.PlainDigits(list)) && only != "1" && words.Only(only, words.Digits+"-") {
+	number, _, _ := strings.Cut(w.Beds[0], "(")
+	number = strings.TrimSpace(number)
+	if only := w.Beds[0]; only == strings.TrimSpace(words.PlainDigits(list)) && number != "1" && words.Only(number, words.Digits+"-") {
 		return fmt.Sprintf("“%.40s” would be the ward's only bed; write “1-20” for twenty beds, or “20 to 20” for bed 20 alone", only)
 	}
 	return ""
@@ -69,6 +73,10 @@ func (w Ward) doubt(list string) string {
 
 // mayBeSeveral reports whether a bed's name looks like a count, a list, a range or a remark.
 func mayBeSeveral(bed string) bool {
+	if name, remark, found := strings.Cut(bed, "("); found && strings.HasSuffix(remark, ")") && !strings.ContainsAny(remark[:1], words.Digits) {
+		// One bed may have a remark, as "Bed 1 (O2)" does. A range that has one has not been read.
+		return len(bedsIn(strings.TrimSpace(name))) != 1 || mayBeSeveral(strings.TrimSpace(name)) || mayBeSeveral(strings.TrimSuffix(remark, ")"))
+	}
 	if strings.ContainsAny(bed, ":\"\t()[]&+=|") || slices.ContainsFunc(strings.Fields(words.Fold(bed)), func(word string) bool { return slices.Contains(severalBeds, word) }) {
 		return true
 	}
@@ -78,7 +86,7 @@ func mayBeSeveral(bed string) bool {
 		return utf8.RuneCountInString(from) == 1 && utf8.RuneCountInString(to) == 1
 	}
 	after := strings.TrimSpace(gaps[len(gaps)-1])
-	if utf8.RuneCountInString(strings.TrimLeft(after, "-/.")) != min(1, len(after)) && after != "bis" {
+	if utf8.RuneCountInString(strings.TrimLeft(after, "-/.")) != min(1, len(after)) && !slices.Contains(sidesOfBeds, words.Fold(after)) {
 		return true
 	}
 	if len(gaps) == 2 {

@@ -56,3 +56,12 @@ func TestAListAsksAboutADeathInAnyColumnAndAboutAWordForAnAge(t *testing.T) {
 		}
 	}
 }
+
+func TestARowWhoseNumberHasChangedIsStillKnown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.listRows("No.,Wristband,Name\n1,T-1,Ada\n")
+	if row := s.listRows("No.,Wristband,Name\n1,T-2,Bo\n2,T-1,Ada\n").Get("patients.1"); row.Get("state").Str != "known" {
+		t.Error(row.Raw)
+	}
+}

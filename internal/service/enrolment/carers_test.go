@@ -12,6 +12,7 @@ func TestAListOfCarersIsReadOrTheCauseIsNamed(t *testing.T) {
 		"\ufeffAmal;0123\r\nBea\r\n":                            "[{Amal 0123} {Bea }]",
 		"Ward,First name,Last name,PIN\nICU,Amal,Haddad,4321\n": "[{Amal Haddad 4321}]",
 		"Staff list\nName\tWard\nأمل\tICU\n":                    "[{أمل }]",
+		"الاسم,اسم القسم\nأمل,الجراحة\n":                        "[{أمل }]",
 		"Haddad, Amal\n":                                        "must be 4 to 12 digits",
 		"Name\nHaddad, Amal\n":                                  "line 2 has too many columns",
 		"Ada 482913\n":                                          "line 1: the name",

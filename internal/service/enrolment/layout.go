@@ -17,7 +17,7 @@ var (
 	partHeading = heading(`(first|given|middle|last|family|sur|fore)[ _]?names?|pr[ée]noms?|nom de famille|apellidos?|прізвище|по батькові|اللقب`)
 	// otherHeading names the phone or the carer only if nothing else does.
 	otherHeading = heading(`staff( member)?|phones?|devices?|carers?|employees?|personnel|soignants?|t[ée]l[ée]phone|tel[ée]fono|працівник|телефон|الموظف`)
-	wardHeading  = heading(`wards?([ _](name|no|number))?|unit|department|dept|service|salle|unité|sala|servicio|unidad|القسم( \p{Arabic}+)*|الجناح|відділення|палата`)
+	wardHeading  = heading(`wards?([ _](name|no|number))?|unit|department|dept|service|salle|unité|sala|servicio|unidad|(اسم )?(القسم( \p{Arabic}+)*|الجناح|الوحدة)|відділення|палата`)
 	roleHeading  = heading(`(phone[ _])?r[oô]le?|الدور|роль`)
 	pinHeading   = heading(`((code|código|codigo|new|own|personal|staff|carer|رمز)[ _-]?)?(p\.?i\.?ns?|nip|пін)([ _-]?(code|number|no|код))?( \(.*\))?|` +
 		`pass ?(code|word)|code secret|mot de passe|clave|contraseña|пароль|(الرقم|الرمز) (السري|الشخصي)`)
@@ -70,7 +70,7 @@ func layoutUnder(r sheet.Row) layout {
 	l := layout{heading: r, ward: slices.IndexFunc(r.Cells, wardHeading.MatchString), width: len(r.Cells)}
 	l.role, l.pin = slices.IndexFunc(r.Cells, roleHeading.MatchString), slices.IndexFunc(r.Cells, pinHeading.MatchString)
 	for column, cell := range r.Cells {
-		if nameHeading.MatchString(cell) || partHeading.MatchString(cell) {
+		if nameHeading.MatchString(cell) && !wardHeading.MatchString(cell) || partHeading.MatchString(cell) {
 			l.names = append(l.names, column)
 		}
 	}

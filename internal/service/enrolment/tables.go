@@ -44,7 +44,7 @@ func secondTableIn(headings sheet.Row) (start int, repeated string) {
 	for column, heading := range headings.Cells {
 		var plain string
 		switch {
-		case nameHeading.MatchString(heading):
+		case nameHeading.MatchString(heading) && !wardHeading.MatchString(heading):
 			plain = "name"
 		case pinHeading.MatchString(heading):
 			plain = "pin"

@@ -116,7 +116,7 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 		return slices.ContainsFunc(stays.TicksOf(r), func(t stays.Tick) bool { return t.Code() == stays.TicksOf(row)[0].Code() })
 	}))
 	for part := range strings.SplitSeq(p.Fields[note], "; ") {
-		if part != "" && !ofAnExport.MatchString(part) && !hasText(part, note) && !hasText(part, "text") {
+		if part != "" && !ofAnExport.MatchString(part) && !rowNumber.MatchString(part) && !hasText(part, note) && !hasText(part, "text") {
 			found = append(found, fmt.Sprintf("the note %.80q", part))
 		}
 	}
@@ -132,6 +132,9 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 	}
 	return found
 }
+
+// rowNumber matches what is kept of a column that only numbers the rows, and so changes when one is added.
+var rowNumber = regexp.MustCompile(`(?i)^((#|№|n[or°º]?|num(ber|ero|éro)?|row|line|serial( no)?|s[/.]? ?no?|sl\.? no|م|رقم)\.?: )?\d+\.?$`)
 
 // ofAnExport matches what the patients export works out from a chart, and so is no news to it.
 var ofAnExport = regexp.MustCompile(`^(other_wristbands|stays|operations|standing): `)
