@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"io/fs"
@@ -61,8 +62,15 @@ func TestNoCommandLeavesASecretInAFile(t *testing.T) {
 		}
 	}
 	play(onARunningServer)
+	check(t, l.phones[2].cmd.Process.Signal(syscall.SIGSTOP)) // so that the rehearsal is still waiting when the power goes
 	begin("rehearse", "--data", l.first.dir)
-	time.Sleep(100 * time.Millisecond)
+	eventually(t, "the rehearsal has stored something", func() bool {
+		files, _ := filepath.Glob(l.path("first/scratch/store/*"))
+		return slices.ContainsFunc(files, func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && info.Size() > 1000
+		})
+	})
 	l.first.kill()
 	l.spare.kill()
 	for _, p := range l.phones {
@@ -102,6 +110,10 @@ var notPlayed = []string{"init", "serve", "standby", "demo", "drill", "boot", "h
 // plant puts the secrets in more kinds of record, and in files to bring in. It gives the words that the commands use for those.
 func (l looted) plant() *strings.Replacer {
 	t, outside := l.t, l.t.TempDir()
+	for range 20_000 { // so that a command lasts long enough to have files of its own
+		l.phones[0].input(fmt.Sprintf(`{"type":"patient","key":%q,"kind":"note","body":{"text":"%s %s"}}`, secretPatient+"-C", secretNote, rand.Text()))
+	}
+	awaitAll("safe", l.phones[0])
 	run(t, "carers", "add", "--data", l.first.dir, secretCarer)
 	lab := strings.TrimSpace(run(t, "token", "--data", l.first.dir, "--name", "lab"))
 	eventually(t, "the restricted note is safe", func() bool {
