@@ -13,7 +13,7 @@ func (l *List) replaceVersions() {
 		}
 		if earlier := latest[resource]; earlier != nil {
 			earlier.Stopped, earlier.stop, earlier.stoppedAt = true, o.record, o.record.Written()
-			o.replaces = earlier.record
+			o.lastVersion = earlier.record
 		}
 		latest[resource] = o
 	}
@@ -22,8 +22,8 @@ func (l *List) replaceVersions() {
 // Versions gives the last two of each FHIR order that has been sent again. No other order replaces one by coming after it.
 func (l *List) Versions() (pairs []record.History) {
 	for _, o := range l.orders {
-		if o.replaces != nil && o.stop == nil {
-			pairs = append(pairs, record.History{o.replaces, o.record})
+		if o.lastVersion != nil && o.stop == nil {
+			pairs = append(pairs, record.History{o.lastVersion, o.record})
 		}
 	}
 	return pairs

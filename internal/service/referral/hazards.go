@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/tidwall/gjson"
-
 	"lifeboat/internal/clinic/record"
 )
 
@@ -24,10 +22,16 @@ func (g *gatherer) withHazards(transfusion *record.Record) json.RawMessage {
 	if len(hazards) == 0 {
 		return transfusion.Body
 	}
-	body := fields{}
-	for name, value := range gjson.ParseBytes(transfusion.Body).Map() {
-		body[name] = json.RawMessage(value.Raw)
+	return withField(transfusion.Body, record.FieldHazards, hazards)
+}
+
+// addHazards names those that await a decision. The cover has them, since one can be found after its transfusion has been sent.
+func (g *gatherer) addHazards() {
+	for _, r := range g.ofKind(record.KindTransfusion) {
+		for _, alert := range g.patient.Alerts {
+			if alert.Hazard && alert.Decision == nil && g.own[r.ID] != nil && slices.Contains(alert.Events, r.ID) {
+				g.Cover.Hazards = append(g.Cover.Hazards, Hazard{g.id.abroad(r.Identity()), alert.Kind})
+			}
+		}
 	}
-	body[record.FieldHazards] = hazards
-	return bodyOf(body)
 }
