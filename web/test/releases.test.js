@@ -77,9 +77,9 @@ for (const release of ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]) {
   });
 }
 
-for (const [from, to] of [
-  [program("0.7.0"), binary],
-  [binary, program("later")],
+for (const { from, to } of [
+  { from: program("0.7.0"), to: binary },
+  { from: binary, to: program("later") },
 ]) {
   test(`a waiting tab of ${basename(from)} does not hold an update back`, async (t) => {
     const { site, phone } = await foundWith(t, from);

@@ -17,9 +17,7 @@ func TestAChartThatCannotBeReadKeepsItsPatientOnTheBoard(t *testing.T) {
 			w.loseServer()
 			w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 			w.work(time.Minute)
-			w.bea.mu.Lock()
-			w.bea.chartCache = nil // so that no chart is in memory
-			w.bea.mu.Unlock()
+			w.reopen(&w.bea)
 			w.bea.cache.FailReads(func(key string) bool { return !damaged && isChart(key) })
 			for key := range w.bea.cache.List() {
 				if damaged && isChart(key) {
