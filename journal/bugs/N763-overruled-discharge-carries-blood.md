@@ -4,6 +4,6 @@
 
 **Cause.** The alert that these may be two stays was raised only if a triage or an order carried over.
 
-**Fix.** A transfusion or an operation counts too.
+**Fix.** A transfusion or an operation counts too. So do fluids, which the first fix missed and seed 31009762 then showed.
 
 **Test.** `an-overruled-discharge-carries-over-blood.json`.

@@ -144,7 +144,7 @@ func (c *Chart) overruling(d dispute) *record.Record {
 }
 
 // raiseOverruled raises a discharge that was overruled so long afterwards that the patient may have left and come back.
-// The triage, orders, blood and operations from before it would then be those of another stay.
+// The triage, orders, blood, operations and fluids from before it would then be those of another stay.
 func (c *Chart) raiseOverruled(in *record.Inbox) {
 	if len(c.disputes) == 0 || c.Last().Discharge != nil {
 		return
@@ -156,7 +156,7 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 	}
 	timeToReturn := d.discharge.UncheckedTime() || move.UncheckedTime() || move.CareTime()-d.discharge.CareTime() > record.CloseCare.Milliseconds() || move.CareTime() < d.discharge.CareTime()
 	carriedOver := func(r *record.Record) bool { return !c.WroteAfter(r, d.discharge) || !c.surelyAfter(r, d.discharge) }
-	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery), carriedOver) {
+	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery, record.KindFluids), carriedOver) {
 		advice := phrase.Say("alert.overruled")
 		in.Raise(record.AlertStay, advice, record.History{d.discharge}, PlaceInWords)
 	}
