@@ -27,6 +27,8 @@ type Change struct {
 	Token        *Token        `cbor:"21,keyasint,omitempty"`
 	Review       *Review       `cbor:"22,keyasint,omitempty"`
 	Cancel       *Cancellation `cbor:"23,keyasint,omitempty"`
+	// HeldCharts goes with a Review of events that wait. It names their charts, and only a server can decrypt it.
+	HeldCharts []byte `cbor:"218,keyasint,omitempty"`
 	// BeganSmall is the founder's note that the site made its first record with fewer than three phones.
 	BeganSmall bool `cbor:"24,keyasint,omitempty"`
 	// Retire names a phone whose user is leaving. Nothing rests on it from then on.
@@ -58,6 +60,8 @@ type Change struct {
 	Forgery event.Spans `cbor:"67,keyasint,omitzero"`
 	// Forked names a phone whose events show that it has been copied or restored, though no second device has connected.
 	Forked event.PhoneID `cbor:"81,keyasint,omitempty"`
+	// Unchecked is bodies that a server has put back on their authors' word.
+	Unchecked *Unchecked `cbor:"231,keyasint,omitempty"`
 	// Found is written-off positions that have come back and are safe, and so are written off no longer.
 	Found event.Spans `cbor:"82,keyasint,omitzero"`
 	// Reached is how far some terms came, whose last entries are missing.

@@ -36,6 +36,14 @@ func (s siteID) abroad(identity string) string {
 
 func (s siteID) atHome(origin string) string { return strings.TrimPrefix(origin, string(s)+":") }
 
+func renamed(byName map[string]bool, rename func(string) string) map[string]bool {
+	all := map[string]bool{}
+	for name, value := range byName {
+		all[rename(name)] = value
+	}
+	return all
+}
+
 // A fact is one thing that a record says. It is the same at every site, in every stay and in every release's files.
 type fact struct {
 	original string
@@ -123,3 +131,9 @@ func newIndex(site siteID, records record.History) index {
 }
 
 func (x index) stands(f fact) bool { return slices.ContainsFunc(x.facts[f], (*record.Record).Stands) }
+
+// struck reports whether staff have struck a fact as it was last stated. An earlier stay's record of it may still stand.
+func (x index) struck(f fact) bool {
+	last := x.facts[f].Last()
+	return last != nil && !slices.ContainsFunc(x.facts[f], func(r *record.Record) bool { return r.Stands() && r.Origin() == last.Origin() })
+}
