@@ -56,3 +56,16 @@ func TestBloodThatIsLostInTheatreCountsOnTheDayOfTheOperation(t *testing.T) {
 		t.Errorf("the balances, the latest first, are %+v", days)
 	}
 }
+
+func TestAReactionToASecondPartLeavesTheFirstCounted(t *testing.T) {
+	const bag = "G123498654321-E0336V00"
+	s := clinictest.New()
+	s.Write(1, bag, "blood_receive", `{"group":"O+","product":"red_cells"}`)
+	s.Write(1, "P", "register", `{"admit":true,"blood_group":"O+"}`)
+	s.Write(1, "P "+bag, "transfusion", `{"volume_ml":150}`)
+	s.Now = s.Now.Add(2 * time.Hour)
+	s.Write(1, "P "+bag, "transfusion", `{"volume_ml":20,"reaction":"rash"}`)
+	if p, days := chartAndFluids(t, s); days[0].In != 170 || len(p.Alerts) != 1 {
+		t.Errorf("the balance is %+v, with %d alerts", days[0], len(p.Alerts))
+	}
+}

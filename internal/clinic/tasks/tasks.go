@@ -135,6 +135,11 @@ func (o *Open) Observe(r *record.Record) {
 	}
 }
 
+// ShortestInterval is the shorter of the two that staff have asked for, or zero.
+func (o Open) ShortestInterval() time.Duration {
+	return min(cmp.Or(o.Every, o.CheckEvery), cmp.Or(o.CheckEvery, o.Every))
+}
+
 // repeatIn is the interval that was given with a set of vital signs, or zero.
 func repeatIn(r *record.Record) time.Duration {
 	if minutes, given := r.Number("repeat_min"); given && minutes >= 1 && minutes <= 7*24*60 {

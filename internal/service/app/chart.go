@@ -1,7 +1,6 @@
 package app
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -89,7 +88,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
-	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: cmp.Or(p.Open.CheckEvery, p.Open.Every).Minutes()}
+	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.ShortestInterval().Minutes()}
 	chart.TakenOut = a.dated(tasks.Removals(p.LastStay.Records)...)
 	if engine := a.host.Status(); !serving(engine) {
 		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard

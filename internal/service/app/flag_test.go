@@ -34,3 +34,14 @@ func TestTheBoardsFlagIsAlwaysThatOfAWholeFold(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFormOffersTheShorterOfTwoTimesToRepeat(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.amal.write("P-1", "vitals", `"body":{"pulse":80,"repeat_min":15}`)
+		w.work(time.Minute)
+		w.amal.write("P-1", "vitals", `"body":{"temp":37,"repeat_min":240}`)
+		if offered := w.amal.chartOf("P-1").RepeatMin; offered != 15 {
+			t.Errorf("it offers %v minutes", offered)
+		}
+	})
+}
