@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
@@ -53,7 +52,7 @@ func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
 	}
 }
 
-func TestADoseThatFHIRSendsAgainAsAnErrorIsWithdrawn(t *testing.T) {
+func TestADoseThatFHIRSendsAgainAsAnErrorIsRaisedUntilItIsCorrected(t *testing.T) {
 	s := clinictest.New()
 	s.Write(0, "P", "register", `{"admit":true}`)
 	order := s.Write(0, "P", "drug_order", `{"drug":"cefazolin","dose":"2 g"}`)
@@ -61,7 +60,10 @@ func TestADoseThatFHIRSendsAgainAsAnErrorIsWithdrawn(t *testing.T) {
 		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","status":%q,"request":{"reference":"MedicationRequest/%s"}}`, status, order)
 	}
 	p := patient(t, s, "P")
-	knownbug.Expect(t, "N770", !p.Orders[0].Completed || len(p.Alerts) > 0, "the dose still counts as given, with no alert")
+	equal(t, "alerts", len(p.Alerts), 1)
+	s.Write(1, "P", "correction", `{"target":%q}`, p.Doses[0].ID)
+	p = patient(t, s, "P")
+	equal(t, "the order and the alerts", []any{p.Orders[0].DueState, len(p.Alerts)}, []any{"yes", 0})
 }
 
 func TestABolusDoesNotHaltTheInfusionThatItIsGivenBeside(t *testing.T) {

@@ -1,6 +1,11 @@
 package drugs
 
-import "lifeboat/internal/clinic/record"
+import (
+	"cmp"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/phrase"
+)
 
 // replaceVersions stops each FHIR order that has been sent again, which is FHIR's only way to change or stop one.
 // Two systems may use the same id, so the versions must be of one drug too.
@@ -27,4 +32,20 @@ func (l *List) Versions() (pairs []record.History) {
 		}
 	}
 	return pairs
+}
+
+// raiseRetracted raises each given dose that FHIR has sent again as an error, or as not done. It counts until staff correct it:
+// two systems may use one id, and a dose that was really given must not fall due again.
+func (l *List) raiseRetracted(in *record.Inbox) {
+	given := map[string]*record.Record{}
+	for _, r := range l.chart.History.Of(record.KindDose) {
+		if r.Field("resourceType") != "MedicationAdministration" || r.Field("id") == "" {
+			continue
+		}
+		if earlier := given[r.Field("id")]; !r.NotDone() {
+			given[r.Field("id")] = r
+		} else if earlier != nil && l.table.drug(DrugOf(earlier)).key == l.table.drug(cmp.Or(DrugOf(r), DrugOf(earlier))).key {
+			in.Raise(record.AlertDose, phrase.Say("alert.retracted"), record.History{earlier, r}, l.chart.Describe)
+		}
+	}
 }
