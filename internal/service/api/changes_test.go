@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -71,4 +72,17 @@ func TestFeedRefusesWhatItCannotRead(t *testing.T) {
 	for body, want := range map[string]string{`{"cursor":"1.9f3a41c7:10"}`: "damaged", `{"limit":0}`: "limit", `cursor=1`: "to start"} {
 		s.expect(request{path: "/api/v1/changes", body: body}, http.StatusBadRequest, fields{"error": want})
 	}
+}
+
+func TestFeedAnswersInARebuild(t *testing.T) {
+	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
+	s.write(0, line("P-1", "note", `{}`))
+	s.stop()
+	for _, p := range s.phones[1:] { // so that the roll call stays open
+		p.SetAwake(false)
+	}
+	s.replace()
+	s.await(v1+"status", fields{"state": "rebuilding", "[events]": "[1]"})
+	s.expect(request{path: v1 + "changes", body: "{}"}, http.StatusOK, fields{"changes.0.key": "P-1"})
+	s.expect(request{path: v1 + "status"}, http.StatusOK, fields{"state": "rebuilding"})
 }

@@ -127,3 +127,17 @@ func TestAWriteOnASummaryClaimsNothingThatWasLeftOut(t *testing.T) {
 		}
 	})
 }
+
+func TestTheWardsChartsAreKeptWhateverTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budget = 60_000
+		h := newHospital(t, 1)
+		a := h.withoutPages("A", budget)
+		if got := bytesIn(a.cache); got <= budget/cacheShare {
+			t.Errorf("the charts take only %d bytes", got)
+		}
+		if got := rows(foldedBoard(a.App)); got != h.view("A").board {
+			t.Errorf("the board is %s", got)
+		}
+	})
+}
