@@ -8,6 +8,8 @@
 
 **Fix.** The event gets its place, and a note that takes the resent writes back with it.
 
+**What went wrong.** The soak, at seed 7320666, found that the first fix also took back writes whose void stamp was their second, and so moved entries that were in their first places. Those are now left alone.
+
 **Test.** `TestAReviewKeepsTheOrderThoughAnEarlierWriteWasStampedAgain`.
 
-**Left.** A note holds 64 ids. With more resent writes between two accepted events it has only each boot's last, and with over 64 boots the events stay last.
+**Left.** A note holds 64 ids. With more resent writes between two accepted events it has only each boot's last, and with over 64 boots the events stay last. So they do if an earlier page is still absent at the acceptance.

@@ -81,10 +81,13 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 		positions[void[at]] = append(positions[void[at]], at)
 		if stamps := q.history.Provable(void[at]); len(stamps) > 0 && !q.history.Ledger.Returned().Has(at) {
 			unnoted = unnoted.With(at, event.PlaceAt(stamps[0]))
-			resent = append(resent, at)
+			if at.Before(stamps[0]) && len(positions[void[at]]) == 1 { // or that was not its first stamp
+resent = append(resent, at)
+}
 		}
 	}
 	sortAsStamped(events, firstVoids(void))
+	unindexed := q.history.Stamped().Minus(q.history.Ledger.Known()).Minus(q.history.Void).Minus(q.history.Roster.WrittenOff())
 	taken := 0 // how many of the resent have been taken back
 	for _, e := range events {
 		former := positions[e.ID]
@@ -99,7 +102,8 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 		if len(former) > 0 && q.history.Opened(former[0].Term) {
 			// Those must go back too, or it would come before what it had seen.
 			n, _ := slices.BinarySearchFunc(resent, former[0], event.Position.Compare)
-			if sawResent && n > taken && e.NoteFollows(lastOfEach(resent[max(taken-1, 0):n], void)) {
+			firstsKnown := len(unindexed) == 0 || former[0].Before(unindexed[0].First()) // or any may have an earlier stamp yet
+			if sawResent && n > taken && firstsKnown && e.NoteFollows(lastOfEach(resent[max(taken-1, 0):n], void)) {
 				taken = n
 			}
 			if was := (event.Entry{Event: e, Position: former[0]}); !sawResent || n <= taken {
