@@ -82,8 +82,8 @@ func (q *Queue) Accept(events []event.Event, stamp func(event.Event) event.Posit
 		if stamps := q.history.Provable(void[at]); len(stamps) > 0 && !q.history.Ledger.Returned().Has(at) {
 			unnoted = unnoted.With(at, event.PlaceAt(stamps[0]))
 			if at.Before(stamps[0]) && len(positions[void[at]]) == 1 { // or that was not its first stamp
-resent = append(resent, at)
-}
+				resent = append(resent, at)
+			}
 		}
 	}
 	sortAsStamped(events, firstVoids(void))
