@@ -106,6 +106,7 @@ func (r *Record) byPosition(history []event.Entry) error {
 // takenBack reports whether a review has put a resent write before another. It must truly have had an earlier stamp than that one.
 func (r *Record) takenBack(history []event.Entry, e, next *event.Entry) bool {
 	noted := slices.ContainsFunc(history, func(accepted event.Entry) bool { return slices.Contains(accepted.Follows(), e.ID) })
+	noted = noted || e.Listed().Lead != 0 // in a chart, the note may be on another chart's entry
 	return noted && slices.ContainsFunc(r.writes[e.ID].stamps, func(was event.Position) bool {
 		return was != e.Position && slices.ContainsFunc(r.writes[next.ID].stamps, was.Before)
 	})
