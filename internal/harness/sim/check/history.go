@@ -96,7 +96,7 @@ func (r *Record) byPosition(history []event.Entry) error {
 	for i := 1; i < len(history); i++ {
 		ahead := &history[i-1]
 		next := &history[i]
-		if at := r.listedAt(ahead); r.listedAt(next).Before(at) && !r.overtaken(r.writes[ahead.ID], at) && !r.takenBack(history, ahead, next) {
+		if at := r.listedAt(ahead); r.listedAt(next).Before(at) && !r.overtaken(r.writes[ahead.ID], at) && !r.takenBack(ahead, next) {
 			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
 		}
 	}
@@ -104,10 +104,8 @@ func (r *Record) byPosition(history []event.Entry) error {
 }
 
 // takenBack reports whether a review has put a resent write before another. It must truly have had an earlier stamp than that one.
-func (r *Record) takenBack(history []event.Entry, e, next *event.Entry) bool {
-	noted := slices.ContainsFunc(history, func(accepted event.Entry) bool { return slices.Contains(accepted.Follows(), e.ID) })
-	noted = noted || e.Listed().Lead != 0 // in a chart, the note may be on another chart's entry
-	return noted && slices.ContainsFunc(r.writes[e.ID].stamps, func(was event.Position) bool {
+func (r *Record) takenBack(e, next *event.Entry) bool {
+	return r.writes[e.ID].takenBack && slices.ContainsFunc(r.writes[e.ID].stamps, func(was event.Position) bool {
 		return was != e.Position && slices.ContainsFunc(r.writes[next.ID].stamps, was.Before)
 	})
 }

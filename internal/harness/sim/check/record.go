@@ -49,6 +49,7 @@ type write struct {
 	served     bool // it has been durable on a server
 	queued     bool // it has been durable in its author's outbox
 	accepted   bool // from the review
+	takenBack  bool // an accepted entry's note names it
 	archived   bool // it is in an archive that has closed the mission
 	carrying   carrying
 	orphaned   bool                   // its author's copy was destroyed
@@ -188,6 +189,11 @@ func (r *Record) Stamped(entries []event.Entry) {
 			r.heads[e.Position] = bytes.Clone(head)
 			w.stamps = append(w.stamps, e.Position)
 			r.times[e.Position] = e.Stamped
+			for _, id := range e.Follows() {
+				if resent := r.writes[id]; resent != nil {
+					resent.takenBack = true
+				}
+			}
 		} else if !bytes.Equal(head, r.heads[e.Position]) {
 			r.Fail(finding(ErrReordered, "%s was given to %s, and again to %s", e.Position, r.stamps[e.Position], w))
 		}
