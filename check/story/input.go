@@ -5,6 +5,7 @@ package story
 import (
 	"fmt"
 	"net/http"
+	"strings"
 
 	"lifeboat/check/client"
 	"lifeboat/check/record"
@@ -54,19 +55,36 @@ func (s *site) backlogIsLong() {
 func (s *site) backlogIsHeavy() {
 	v := s.servers[0]
 	p := s.draw(1)[0]
-	// Large bodies are sure of only a tenth of the room. With the small budgets of earlier acts, the story's twelfth may not fit.
-	s.setBudget(s.phones, "64MB")
-	for _, each := range s.phones {
-		s.load(each)
-	}
 	s.crash(v)
+	var large []client.Write
 	for range 6 {
-		p.write("P-heavy", s.largeBody(bodyLimit), "")
+		large = append(large, p.write("P-heavy", s.largeBody(bodyLimit), ""))
 	}
 	last := p.write("P-heavy", `{}`, "")
 	must(p.reaches(last, record.Local))
 	s.serve(v)
-	s.expect(1, "a heavy backlog becomes safe", p.reaches(last, record.Safe))
+	s.expect(1, "a write behind a heavy backlog becomes safe", p.reaches(last, record.Safe))
+	for _, w := range large {
+		if err := p.reaches(w, record.Safe); err != nil { // with the small budgets of earlier acts, the story's twelfth may not fit
+			status := s.run("status", "--data", v.dir)
+			admitted := strings.Contains(status, "the phones have no room left for them")
+			s.expect(1, "a heavy backlog becomes safe, or status says that there is no room", unless(admitted, "%v: %s", err, status))
+			s.makeRoomFor(p, large)
+			return
+		}
+	}
+}
+
+// makeRoomFor does as status advises, and demands that the writes which waited then become safe.
+func (s *site) makeRoomFor(author *phone, writes []client.Write) {
+	others := without(s.phones, author)
+	s.setBudget(others, "64MB")
+	for _, p := range others {
+		s.load(p)
+	}
+	for _, w := range writes {
+		s.expect(1, "a heavy backlog becomes safe once there is room", author.reaches(w, record.Safe))
+	}
 }
 
 // keyOutlivesServer sends one API write to a server and to its replacement. The judge compares the ids.

@@ -70,15 +70,16 @@ func (d *draw) site() {
 	}
 }
 
-// radioTroubles gives some sites Wi-Fi's costs, and some a link that fades.
+// radioTroubles gives some sites Wi-Fi's costs, and some a link that fades or a phone that freezes.
 func (d *draw) radioTroubles() {
 	if d.random.IntN(3) == 0 {
 		d.Channels[1].Wifi = &Wifi{
 			AccessUs: 70, SlowAccessUs: 700, HeaderBytes: 90, Collisions: 0.07, AggregateMs: 4, DozeAfterMs: 50, DTIMMs: 307,
 		}
 	}
-	if d.random.IntN(8) == 0 && len(d.Timeline) < drawnSteps {
-		passing(oneOf(d, PhoneFades, PhoneFrozen))(d)
+	troubles := []Action{PhoneFades, PhoneFrozen}
+	if n := d.random.IntN(8); n < len(troubles) && len(d.Timeline) < drawnSteps {
+		passing(troubles[n])(d)
 	}
 }
 
