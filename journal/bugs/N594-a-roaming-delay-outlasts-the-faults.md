@@ -7,6 +7,8 @@
 **Cause.** `views_settle` ends every fault before it times a write, but nothing ended the delay that `phone_roams` adds. Every message between phones took up to 0.7 s.
 The hub's holders answered slowly, and so it held posts back to let copies through, as it is meant to. On links that slow, a real site can miss the 2 s too.
 
+**Later undone:** the fault was the hub's. See R19.
+
 **Fix.** `views_settle` ends that delay before the timed writes. The limit is still 2 s, and apps must still come to hear each other while the delay is on.
 
 **Test.** The story `live-seen-after-phones-roam`.

@@ -115,7 +115,7 @@ func (m *Mesh) newlyCopied() (fresh stretch.Ranges) {
 	switch {
 	case !m.serverless():
 		a.stuck, a.progressAt = false, m.running
-	case len(fresh) > 0 || a.copied.Len() == outbox.Len() || !m.hasHub():
+	case len(fresh) > 0 || a.copied.Len() == outbox.Len() || !m.hasHub() || m.jammed():
 		a.progressAt = m.running
 	case m.running-a.progressAt > stuckAfter && !slices.ContainsFunc(a.parcels, (*parcel).underWay):
 		a.stuck = true

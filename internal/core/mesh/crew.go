@@ -44,11 +44,21 @@ func (h *hub) noteAnswer(l *link) {
 	l.seat.owes, l.seat.late = false, false
 }
 
+// patience is how long a holder may owe an answer. It gets longer while the others are late too, since a change of crew
+// is then no cure, and costs a message to every member.
+func (h *hub) patience(s *seat) time.Duration {
+	jam := time.Duration(len(h.members)) * jamPerPhone / 2
+	if h.answeredTo < s.owesSince {
+		return lateAfter + jam
+	}
+	return lateAfter + min(jam, 2*h.lag)
+}
+
 // reviewCrew leaves out the holders that are late, and tells the members of any change.
 func (m *Mesh) reviewCrew() {
 	c := &m.hub.crew
 	for _, l := range m.hub.members {
-		if s := l.seat; s.owes && !s.late && m.running-s.owesSince > lateAfter {
+		if s := l.seat; s.owes && !s.late && m.running-s.owesSince > m.hub.patience(s) {
 			s.late, c.stale = true, true
 		} else if s.late && s.heardAt-s.owesSince > retryLateAfter {
 			m.hub.noteAnswer(l)

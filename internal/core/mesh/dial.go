@@ -102,6 +102,8 @@ func (m *Mesh) chooseHubs() {
 	case next < 0:
 		m.leaveHubs(chosen)
 		k.shortSince = m.now
+	case m.jammed() && m.hasFastHub():
+		k.shortSince = m.now // so that the dials are spread out afterwards
 	case m.now < k.handshakeAt+m.handshakeGap():
 	case m.dialsAtOnce() || m.now-k.shortSince >= m.perPhone(rushPerPhone)+m.spread(m.perPhone(spreadPerPhone)):
 		c := chosen[next]
@@ -112,13 +114,13 @@ func (m *Mesh) chooseHubs() {
 }
 
 // Answered notes that something has answered a Dial, and that the host is setting up the link. If a later dial
-// has got there first, this one is dropped before it costs a handshake.
+// has got there first, or the old hub is only late, this one is dropped before it costs a handshake.
 func (m *Mesh) Answered(number Link) {
 	l := m.find(number)
 	if l == nil || l.connected || l.target == nil {
 		return
 	}
-	if m.greeting() {
+	if m.greeting() || m.jammed() && m.hasFastHub() {
 		m.leave(l.target)
 		return
 	}
@@ -151,6 +153,10 @@ func (m *Mesh) dialsAtOnce() bool {
 // hasHub reports whether some other phone is this one's hub, and seems to be there still.
 func (m *Mesh) hasHub() bool {
 	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool { return c.answered() && m.promising(c) })
+}
+
+func (m *Mesh) hasFastHub() bool {
+	return slices.ContainsFunc(m.known.candidates, func(c *candidate) bool { return c.answered() && m.promising(c) && !c.Slow })
 }
 
 // greeting reports whether a hub has answered a dial, and may yet name its crew.
@@ -205,8 +211,7 @@ func (m *Mesh) bestHubs(wanted int) (chosen []*candidate) {
 
 func (m *Mesh) promising(c *candidate) bool {
 	if c.answered() {
-		r := c.link.route
-		return !r.asking || m.running-r.askedAt < doubtAfter+m.author.lag
+		return m.unansweredFor(c.link) < doubtAfter+m.queueing()
 	}
 	if l := c.link; l != nil {
 		patience := dialPatience + m.perPhone(patiencePerPhone)

@@ -60,9 +60,9 @@ func (m *Mesh) considerDiscovery() {
 		return
 	}
 	linked, better := m.countHubs()
-	m.recheckOnlyHub(linked == 1 && !d.searching)
+	m.recheckOnlyHub(linked == 1 && !d.searching && !m.jammed())
 	switch {
-	case better > 0 && !m.author.stuck, linked == 0 && m.hopeful():
+	case better > 0 && !m.author.stuck, linked == 0 && m.hopeful(), m.jammed():
 		d.searching = false
 	case !d.searching:
 		wait := discoverAfter + m.spread(time.Duration(m.cfg.Roster.Size())*discoverPerPhone)

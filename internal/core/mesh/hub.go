@@ -27,6 +27,8 @@ type hub struct {
 	live, bulk     []waitingOffer
 	flushAt        time.Duration
 	crew           crew
+	answeredTo     time.Duration // by Mesh.running, when the newest batch that any holder has answered was sent
+	lag            time.Duration // how long holders have lately taken to answer
 	congestedUntil time.Duration // the live view gives way to copies until then
 	slowSince      time.Duration // by Mesh.running, when the present run of slow answers began; zero if the last was prompt
 }

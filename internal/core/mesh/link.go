@@ -44,6 +44,7 @@ type link struct {
 	dialled   bool          // this phone is the member, and the peer is the hub
 	connected bool          // something has answered the dial
 	began     time.Duration // by Mesh.running
+	spokeAt   time.Duration // by Mesh.running, when the peer last sent anything
 	twin      *link         // the other end, if the link is from this phone to its own hub
 
 	binding      []byte
@@ -130,6 +131,7 @@ func (m *Mesh) receive(l *link, data []byte) error {
 	if err != nil {
 		return err
 	}
+	l.spokeAt = m.running
 	if l.peer == 0 {
 		return m.handshake(l, message)
 	}
@@ -297,7 +299,7 @@ func (m *Mesh) watchLinks() {
 func (m *Mesh) silent(l *link) bool {
 	switch {
 	case l.route != nil:
-		return l.route.asking && m.running-l.route.askedAt > answerTimeout
+		return m.unansweredFor(l) > answerTimeout+m.perPhone(jamPerPhone)
 	case l.seat != nil:
 		return m.running-l.seat.heardAt > memberTimeout
 	}

@@ -98,7 +98,8 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 	r := l.route
 	wasSlow := r.hub.Slow
 	if r.asking && l.twin == nil {
-		m.author.noteLag(2 * (m.running - r.askedAt)) // an offer goes twice as far, to the holders
+		m.noteLag(2 * (m.running - r.askedAt)) // an offer goes twice as far, to the holders
+		m.judgeHub(l)
 	}
 	m.known.changed = m.known.changed || !r.answered
 	r.crew, r.answered, r.asking = crew.Holders, true, false
@@ -118,14 +119,35 @@ func (m *Mesh) onCrew(l *link, crew *wire.Crew) error {
 	return nil
 }
 
+// unansweredFor is how long a hub that owes an answer has said nothing. One that still sends other things is not gone:
+// its answer is in the queue behind them.
+func (m *Mesh) unansweredFor(l *link) time.Duration {
+	switch r := l.route; {
+	case !r.asking:
+		return 0
+	case !r.answered:
+		return m.running - r.askedAt
+	default:
+		return m.running - max(r.askedAt, l.spokeAt)
+	}
+}
+
 // strike notes that an offer through a hub has come to nothing. The next goes through another, if there is one.
 func (m *Mesh) strike(l *link) {
 	r := l.route
 	r.strikes++
 	r.struckAt = m.running
-	m.view.Renew()
+	if !m.jammed() {
+		m.view.Renew()
+	}
 	r.dueAt = 0 // if it does not answer that either, the link is closed
-	if r.strikes >= maxStrikes && l.target != nil {
+}
+
+// judgeHub follows a hub's answer. If that came in good time, a full channel is not why its offers came to nothing.
+func (m *Mesh) judgeHub(l *link) {
+	if r := l.route; m.jammed() && 2*(m.running-r.askedAt) > livePatience {
+		r.strikes, r.struckAt = 0, 0
+	} else if r.strikes >= maxStrikes && l.target != nil {
 		l.target.demotedUntil = m.now + demotedFor
 		m.known.changed = true
 	}

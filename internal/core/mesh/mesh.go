@@ -118,6 +118,7 @@ type Mesh struct {
 	hub       hub
 	holder    holder
 	author    author
+	jam       jam
 	view      *live.View
 	proofKeys map[event.PhoneID][]byte
 

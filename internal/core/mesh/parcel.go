@@ -39,6 +39,7 @@ type parcel struct {
 	sentAt  time.Duration   // by Mesh.running
 	waiting []event.PhoneID // the holders that have not answered the last part
 	ready   []event.PhoneID // those that want the next
+	proofs  int             // how many have vouched for it
 }
 
 func (p *parcel) underWay() bool { return len(p.waiting) > 0 }
@@ -93,6 +94,9 @@ func (m *Mesh) takeProof(p *parcel, reply wire.Reply) (proved bool) {
 	}
 	a := &m.author
 	a.tally.add(reply.Holder, p.ids)
+	if p.proofs++; p.proofs == event.SafeCopies-1 { // the hub has done its part, even if another has been tried meanwhile
+		p.via.route.strikes, p.via.route.struckAt = 0, 0
+	}
 	if a.copied.Covers(p.ids) {
 		return true
 	}
@@ -100,7 +104,7 @@ func (m *Mesh) takeProof(p *parcel, reply wire.Reply) (proved bool) {
 	if a.copied.Covers(p.ids) {
 		p.via.route.strikes = 0
 		if p.lane == liveLane {
-			a.noteLag(m.running - p.sentAt)
+			m.noteLag(m.running - p.sentAt)
 		}
 		if m.running-p.sentAt <= livePatience {
 			a.timeouts = 0
@@ -109,12 +113,9 @@ func (m *Mesh) takeProof(p *parcel, reply wire.Reply) (proved bool) {
 	return true
 }
 
-// noteLag takes the time that one answer took. The estimate rises at once, and falls by halves.
-func (a *author) noteLag(took time.Duration) { a.lag = max(took, a.lag/2) }
-
 // patience is how long a live parcel may take to be copied before it goes through another hub.
 func (a *author) patience() time.Duration {
-	return min(max(livePatience, lagFactor*a.lag)<<min(a.timeouts, maxDoublings), livePatience<<maxDoublings)
+	return max(livePatience<<min(a.timeouts, maxDoublings), lagFactor*a.lag)
 }
 
 // watchParcels gives up on the holders that have not answered in time. The next call of offer then looks for others.

@@ -24,14 +24,18 @@ func (m *Mesh) timeBatch(holder *link) {
 	}
 	sent := s.batches[0]
 	s.batches = s.batches[1:]
-	if m.running-sent > slowAnswer && h.slowSince != 0 {
-		h.congestedUntil = m.now + slowAnswer
+	if holder.twin == nil {
+		h.answeredTo, h.lag = max(h.answeredTo, sent), max(m.running-sent, h.lag*7/8)
 	}
+	if m.running-sent > slowAnswer && h.slowSince != 0 && len(h.members) >= busyMembers {
+		h.congestedUntil = max(h.congestedUntil, m.now+min(m.running-sent, lateAfter))
+	}
+	_, better := m.countHubs()
 	switch {
 	case holder.twin != nil: // that answer did not cross the air
 	case m.running-sent <= slowAnswer:
 		h.slowSince = 0
-	case h.slowSince == 0:
+	case h.slowSince == 0, better > 0: // members use the best hub, so any other is not what fills the channel
 		h.slowSince = m.running
 	case m.running-h.slowSince > slowSpell && len(h.members) >= busyMembers && !m.self.Slow && m.known.steppedDown < maxStepDowns:
 		m.self.Slow = true
@@ -39,9 +43,11 @@ func (m *Mesh) timeBatch(holder *link) {
 	}
 }
 
-// leaveSlowHub leaves a hub that was taken for a fast one, and now says that it is slow. If there is no better one, it is
-// dialled again.
+// leaveSlowHub leaves a hub that was taken for a fast one, and now says that it is slow. A phone with no other stays
+// until it has dialled better ones at leisure, since a rush of handshakes would never get through.
 func (m *Mesh) leaveSlowHub(l *link) {
 	m.known.steppedDown++
-	m.close(l)
+	if m.hasFastHub() {
+		m.close(l)
+	}
 }
