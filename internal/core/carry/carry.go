@@ -78,8 +78,13 @@ type Arrival struct {
 	Term   event.Term // the highest that the holder knows of
 }
 
-// Add keeps a stretch, unless that would take the store past limit bytes. No author gets over half of those, so one faulty
-// or stolen phone cannot crowd out the rest.
+// RoomFor is how many more bytes of an author's the store takes, if it may have limit in all. No author gets over half of
+// those, so one faulty or stolen phone cannot crowd out the rest.
+func (s *Store) RoomFor(author event.PhoneID, limit int64) int64 {
+	return min(limit-s.bytes, limit/2-s.bytesOf(author))
+}
+
+// Add keeps a stretch, if there is room for it.
 func (s *Store) Add(a Arrival, limit int64) (kept bool) {
 	it := itemOf(a.Chain)
 	it.Taken, it.Term = a.Wall, a.Term
@@ -88,8 +93,7 @@ func (s *Store) Add(a Arrival, limit int64) (kept bool) {
 		return true
 	}
 	record := pack.Record(a.Packed)
-	size := sizeOf(len(record))
-	if s.bytes+size > limit || s.bytesOf(it.IDs.Phone)+size > limit/2 || len(s.items) >= wire.MaxCarriedRanges {
+	if sizeOf(len(record)) > s.RoomFor(it.IDs.Phone, limit) || len(s.items) >= wire.MaxCarriedRanges {
 		return false
 	}
 	replaced := slices.DeleteFunc(same, func(old Item) bool { return !stretch.Ranges{it.IDs}.Covers(old.IDs) })

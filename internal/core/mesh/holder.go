@@ -113,6 +113,15 @@ func (h *holder) assemble(name parcelName, part wire.Part, now time.Duration) []
 	return data
 }
 
+// LimitFor is the most bytes that the phone may carry once it has taken some writes.
+func (m *Mesh) LimitFor(events []event.Event) int64 {
+	limit := m.cfg.Phone.CarryLimit()
+	if slices.ContainsFunc(events, func(e event.Event) bool { return len(e.Body) >= LargeBody }) {
+		return limit * largeShare / 100
+	}
+	return limit
+}
+
 // hold checks a parcel and stores it. It returns the proof of that for its author, or nil if the parcel is declined.
 // The author's role does not matter: a server holds for review what that forbids.
 func (m *Mesh) hold(parcel []byte) (proof []byte) {
@@ -129,12 +138,8 @@ func (m *Mesh) hold(parcel []byte) (proof []byte) {
 		return nil
 	}
 	arrival := carry.Arrival{Packed: packed, Chain: chain, Wall: m.wall, Term: m.cfg.Roster.Highest()}
-	limit := m.cfg.Phone.CarryLimit()
-	if slices.ContainsFunc(chain.Events, func(e event.Event) bool { return len(e.Body) >= LargeBody }) {
-		limit = limit * largeShare / 100
-	}
 	// A phone that may carry nothing, such as one that is retiring, does not vouch even for what it has already.
-	if limit <= 0 || !m.cfg.Carried.Add(arrival, limit) {
+	if m.cfg.Phone.CarryLimit() <= 0 || !m.cfg.Carried.Add(arrival, m.LimitFor(chain.Events)) {
 		m.ranShort(len(parcel))
 		return nil
 	}

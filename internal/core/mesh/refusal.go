@@ -49,11 +49,13 @@ func (r *refusal) shunned(now time.Duration) bool { return now < r.until && r.to
 func (r *refusal) noteDeclined(now time.Duration, p *parcel, hadAll bool) {
 	// The longer the parcel, the longer the wait, or a photo that fits nowhere would fill the air.
 	until := max(r.until, now+shunFor*time.Duration(1+p.sent/wire.MaxPart))
+	if hadAll {
+		r.mostWrites = max(1, p.ids.Len()/2)
+	}
 	if !hadAll || p.sent < leastRoom {
 		r.shun(until)
 		return
 	}
-	r.mostWrites = max(1, p.ids.Len()/2)
 	if p.ids.Len() > 1 { // half as many may fit
 		return
 	}

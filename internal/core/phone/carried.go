@@ -31,7 +31,7 @@ func (p *Phone) carryLimit() int64 {
 	if p.self().Retiring {
 		return 0
 	}
-	return min(p.cfg.Budget/carriedShare, p.free(event.Span{}))
+	return max(1, min(p.cfg.Budget/carriedShare, p.free(event.Span{}))) // even a full phone keeps what it carries
 }
 
 // reportCarried tells the server of any change in what the phone carries.

@@ -26,33 +26,32 @@ type lastSaved struct {
 type savedWrite struct {
 	event    event.Event
 	position event.Position
+	until    int64 // by the site's time; zero until expire has seen it
 }
 
-// add takes a write that has become safe.
-func (s *lastSaved) add(w *pending, isCare func(*pending) bool) {
+// noteSaved takes a write that has become safe.
+func (o *outbox) noteSaved(w *pending) {
+	s := &o.saved
 	s.newest = later(s.newest, w.position)
-	switch {
-	case w.bodySize > post.MaxBytes && !isCare(w):
-	case w.bodySize > post.MaxBytes || w.cached == nil:
+	switch e, err := o.event(w); {
+	case err == nil && w.bodySize <= post.MaxBytes:
+		s.writes = append(s.writes, savedWrite{event: e, position: w.position})
+		s.bytes += len(e.Body) + savedOverhead
+	case err != nil || o.topicsOf == nil || !post.AllRoutine(o.topicsOf(&e)): // no dose or board rests on a picture or a note
 		s.before = later(s.before, w.position)
-	default:
-		s.writes = append(s.writes, savedWrite{*w.cached, w.position})
-		s.bytes += len(w.cached.Body) + savedOverhead
 	}
 	for s.bytes > lastSavedBytes {
 		s.dropOldest()
 	}
 }
 
-// isCare is false of a write that no dose or board rests on, such as a picture or a note.
-func (o *outbox) isCare(w *pending) bool {
-	e, err := o.event(w)
-	return err != nil || o.topicsOf == nil || !post.AllRoutine(o.topicsOf(&e))
-}
-
 // expire drops the writes that a server has had long enough to pass on. It is called while the phone has one.
+// The time runs from when a write was saved, which may be long after it was made.
 func (s *lastSaved) expire(siteTime int64) {
-	for len(s.writes) > 0 && siteTime-s.writes[0].event.Time > savedNewsFor.Milliseconds() {
+	for i := len(s.writes) - 1; i >= 0 && s.writes[i].until == 0; i-- {
+		s.writes[i].until = siteTime + savedNewsFor.Milliseconds()
+	}
+	for len(s.writes) > 0 && siteTime > s.writes[0].until {
 		s.dropOldest()
 	}
 }

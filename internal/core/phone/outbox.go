@@ -232,7 +232,7 @@ func (o *outbox) mayBeOvertaken() bool {
 func (o *outbox) release(safe event.Spans) (notices []Notice) {
 	taken := o.writes.take(safe)
 	for _, w := range taken {
-		o.saved.add(w, o.isCare)
+		o.noteSaved(w)
 	}
 	o.noteReleased(taken)
 	o.safe.add(o.store, taken)

@@ -17,7 +17,7 @@ import (
 	"lifeboat/internal/model/pack"
 )
 
-// This file tells the record what phones carry for each other, and makes the demands of promise 11.
+// This file tells the record what phones carry for each other, and checks that they are let off it in the end.
 
 const carriedKeys = "w"
 
@@ -120,43 +120,4 @@ func (w *World) holdersReleased() error {
 		}
 	}
 	return nil
-}
-
-// copiesSettle is a story's step for a site with no server. It ends every fault, and demands that each write is then copied.
-func (w *World) copiesSettle(line) {
-	w.endFaults()
-	w.calm = nil
-	for _, d := range w.living() {
-		d.cfg.Budget = 0
-		d.app.engine.SetBudget(0)
-	}
-	if slices.ContainsFunc(w.machines, (*machine).running) {
-		return
-	}
-	w.record.Fail(w.waitFor(patience, func() error {
-		for _, d := range w.living() {
-			if status := d.app.engine.Status(); status.Copied < status.Local+status.Stamped && w.couldCopy(d) {
-				return fmt.Errorf("%w: %s reaches a hub, and only %d of its %d writes are copied", check.ErrWaited, d.name, status.Copied, status.Local+status.Stamped)
-			}
-		}
-		w.reach(CopiesDemanded)
-		return nil
-	}))
-}
-
-// couldCopy reports whether a phone has a hub and enough holders, counting only sound phones that no roster shuts out.
-func (w *World) couldCopy(author *device) bool {
-	sound := func(d *device) bool {
-		return d.joined != 0 && !w.forgetful[d.id] && !w.copied[d.id] && !slices.ContainsFunc(w.living(), func(other *device) bool {
-			member, listed := other.app.engine.Roster().Member(d.id)
-			return member.Revoked || member.Retiring || !listed && (len(w.stolen) > 0 || w.onWord)
-		})
-	}
-	phones := slices.DeleteFunc(w.living(), func(d *device) bool { return !sound(d) })
-	var ids []event.PhoneID
-	for _, d := range phones {
-		ids = append(ids, d.id)
-	}
-	hasHub := slices.ContainsFunc(phones, func(d *device) bool { return d.chosenBy(w.native) && !w.holders[d.id] })
-	return hasHub && slices.Contains(phones, author) && wardsOf(author.app.engine.Roster()).Suffice(ids)
 }

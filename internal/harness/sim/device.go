@@ -48,6 +48,7 @@ type device struct {
 
 	written     int
 	leastBudget int
+	saved       savedNews
 }
 
 func (w *World) newDevice(name, ward string, site trust.Key) *device {
@@ -80,7 +81,7 @@ func (d *device) boot() {
 		}
 		return
 	}
-	d.disk.cramped = d.cramped
+	d.disk.cramped, d.saved.since = d.cramped, d.world.now
 	d.app = d.world.newClient(d.name, engine, d.disk, &d.radio, &d.offset)
 	d.app.stranger = d.stranger
 	d.app.noteOutbox()
@@ -132,6 +133,7 @@ func (d *device) tick() {
 		d.lose() // and no harm is noted, so the checkers excuse nothing for it
 		return
 	}
+	d.followSavedNews()
 	d.noteHeard()
 	d.tendPocket()
 	d.tendPeers()

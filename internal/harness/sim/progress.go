@@ -48,7 +48,7 @@ func (w *World) watchOutboxes() {
 	}
 	members := w.members(chief)
 	safeWithin := w.safeWithin()
-	if w.mayDecline() || len(slices.DeleteFunc(slices.Clone(members), (*device).isCopy)) < event.SafeCopies {
+	if keepers := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return d.isCopy() || d.mayDecline() }); len(keepers) < event.SafeCopies {
 		c.kept = w.now
 	}
 	for _, d := range members {
@@ -61,9 +61,9 @@ func (w *World) watchOutboxes() {
 	}
 }
 
-// mayDecline reports whether phones may rightly keep too few copies. A scope or an age limit does not apply to custody.
-func (w *World) mayDecline() bool {
-	return w.choosy && w.noCustody || slices.ContainsFunc(w.phones, func(d *device) bool { return d.leastBudget > 0 })
+// mayDecline reports whether a phone may rightly keep no copy. A scope or an age limit does not apply to custody.
+func (d *device) mayDecline() bool {
+	return d.world.choosy && d.world.noCustody || d.leastBudget > 0
 }
 
 // safeWithin allows for copies of all that was written at the slowest pace: a page or the least grant to a round trip.

@@ -18,6 +18,8 @@ const (
 	turnPageEvery = 20 * time.Second
 	// seenWithin is the promise's own time.
 	seenWithin = 2 * time.Second
+	// An app may not have been told of what was saved so shortly before its server went.
+	savedNewsFor = 10 * time.Second
 )
 
 func init() {
@@ -87,9 +89,28 @@ func (c *client) checkHeard() {
 		if heard, ok := view.Heard(author.id); ok && author.app != c && w.vouchesForItself(author) {
 			w.reach(HeardChecked)
 			claim := check.View{Name: c.name, Charts: covered, Shown: c.screen.shown}
-			w.record.Fail(w.record.Shows(claim, author.id, w.now-heard.Ago, heard.Unposted))
+			w.record.Fail(w.record.Shows(claim, author.id, w.now-heard.Ago, heard.Unposted, author.saved.since))
 		}
 	}
+}
+
+// savedNews says which of a phone's safe writes it must still post: those of this boot, from its last moments with a server.
+// A step of its clock may pass for more time than that.
+type savedNews struct {
+	since time.Duration
+	ahead time.Duration // of the world's clock, the site's time as the phone has it
+}
+
+func (d *device) followSavedNews() {
+	s, now := &d.saved, d.world.now
+	if d.app.link != nil {
+		s.since = max(s.since, now-savedNewsFor)
+	}
+	ahead := time.Duration(d.app.engine.SiteTime(d.world.clock(d.offset)))*time.Millisecond - now
+	if ahead-s.ahead > time.Second {
+		s.since = now
+	}
+	s.ahead = ahead
 }
 
 // vouchesForItself reports whether a phone has all its own writes that are not safe, on one device.
@@ -101,14 +122,14 @@ func (w *World) vouchesForItself(d *device) bool {
 // phone. Each phone then writes, and every app that has that chart open must show it in the promised time.
 func (w *World) viewsSettle(l line) {
 	w.copiesSettle(l)
-	phones := slices.DeleteFunc(w.living(), func(d *device) bool { return w.holders[d.id] || !w.couldCopy(d) || !w.vouchesForItself(d) })
-	hasServer := func() bool { return slices.ContainsFunc(w.machines, (*machine).running) } // a standby may take over at any time
-	if len(phones) < 2 {
+	sound := w.soundPhones()
+	phones := slices.DeleteFunc(slices.Clone(sound), func(d *device) bool { return w.holders[d.id] || !d.sufficeWith(sound) || !w.vouchesForItself(d) })
+	if len(phones) < 2 || !w.hasHub(sound) {
 		return
 	}
 	steadySince := w.now
 	w.record.Fail(w.waitFor(patience, func() error {
-		if hasServer() {
+		if w.hasServer() {
 			return nil
 		}
 		if err := hearEachOther(phones); err != nil {
@@ -120,27 +141,38 @@ func (w *World) viewsSettle(l line) {
 		}
 		return nil
 	}))
-	if hasServer() {
+	if w.hasServer() {
 		return
-	}
-	for _, d := range w.living() {
-		d.slowBy = 0 // a roaming phone's delay is a fault too, and makes its hub hold posts back for copies
 	}
 	w.wait(turnPageEvery - w.now%turnPageEvery + time.Second)
 	for _, d := range phones {
 		d.write(w.compose(20))
 	}
-	w.wait(seenWithin)
+	limit := max(seenWithin, w.longestPath())
+	w.wait(limit)
 	for _, reader := range phones {
 		for _, author := range phones {
 			heard, _ := reader.app.engine.Mesh().View().Heard(author.id)
 			claim := check.View{Name: reader.name, Charts: reader.app.screen.charts, Shown: reader.app.screen.shown}
-			if err := w.record.Shows(claim, author.id, w.now, heard.Unposted); err != nil && reader != author {
-				w.record.Fail(fmt.Errorf("%w for %s: %w", check.ErrWaited, seenWithin, err))
+			if err := w.record.Shows(claim, author.id, w.now, heard.Unposted, author.saved.since); err != nil && reader != author {
+				w.record.Fail(fmt.Errorf("%w for %s: %w", check.ErrWaited, limit, err))
 			}
 		}
 	}
 	w.reach(ViewsDemanded)
+}
+
+// longestPath is how long the links and disks alone can keep a post that no phone holds back. It passes the promised time
+// only where a phone has roamed to a slow link.
+func (w *World) longestPath() time.Duration {
+	var slowest time.Duration
+	hubs := 0
+	for _, d := range w.living() {
+		if slowest = max(slowest, d.slowBy); d.chosenBy(w.native) {
+			hubs++
+		}
+	}
+	return time.Duration(1+min(hubs, 2)) * (w.latency + slowest + w.fsync)
 }
 
 func hearEachOther(phones []*device) error {

@@ -89,6 +89,16 @@ func (d *Disk) Reached(state event.State, before time.Duration) error {
 	return nil
 }
 
+// Waiting is the writes that are in the phone's outbox.
+func (d *Disk) Waiting() (events []event.Event) {
+	for _, w := range d.record.order {
+		if h := d.copies[w]; h != nil && h.outbox {
+			events = append(events, w.Event)
+		}
+	}
+	return events
+}
+
 // AllSafe checks that no write is still waiting in the phone's outbox.
 func (d *Disk) AllSafe() error { return d.Reached(event.Safe, math.MaxInt64) }
 

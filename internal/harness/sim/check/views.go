@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/model/event"
 )
 
@@ -23,16 +24,18 @@ func (r *Record) Posted(e event.Event) error {
 	return nil
 }
 
-// Shows checks that a view has every write on its charts that a phone made before some time. A write that has a stamp no
-// later than unposted is excused, since the app says that only a server can give those. If unposted is beyond every term,
-// the app claims nothing.
-func (r *Record) Shows(v View, author event.PhoneID, before time.Duration, unposted event.Position) error {
+// Shows checks that a view has every write on its charts that a phone made before some time. A write that was safe by
+// savedBy, at a stamp no later than unposted, is excused, since the app says that only a server can give those. If unposted
+// is beyond every term, the app claims nothing.
+func (r *Record) Shows(v View, author event.PhoneID, before time.Duration, unposted event.Position, savedBy time.Duration) error {
 	for _, w := range r.order {
 		if w.ID.Phone != author || w.sent >= before || !w.queued || v.Shown[w.ID] || ^unposted.Term == 0 {
 			continue
 		}
 		open := slices.ContainsFunc(w.Entities, func(chart event.Entity) bool { return slices.Contains(v.Charts, chart) })
-		if open && !slices.ContainsFunc(w.stamps, func(at event.Position) bool { return !unposted.Before(at) }) {
+		mayBeUnposted := w.safe <= savedBy || len(w.Body) > post.MaxBytes
+		excused := mayBeUnposted && slices.ContainsFunc(w.stamps, func(at event.Position) bool { return !unposted.Before(at) })
+		if open && !excused {
 			return finding(ErrHidden, "%s should have all that its author wrote before %s, and does not show %s", v.Name, before, w)
 		}
 	}
