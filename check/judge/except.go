@@ -49,7 +49,7 @@ var (
 		`\d+ charts are yet to be read for this list$`,
 		`what has been written since this server last heard from any phone$`,
 		`this mirror cannot reach the site, and lacks whatever has been written since it could$`,
-		`this mirror has never finished copying the site$`,
+		`whatever the site lacks or this mirror has yet to copy,`, // it then says that it is rebuilding
 	)
 )
 

@@ -54,7 +54,7 @@ var peerMutants = []storyMutant{
 	{"a revoked holder taints what it carries", "copies-from-a-revoked-holder", "events is", []edit{
 		{"format/roster/excluded.go", "return author.Revoked &&", "return bringer.Revoked || author.Revoked &&"},
 	}},
-	{"a carried write fills no hole", "copies-fill-the-hole-of-a-first-stamp", "events is", []edit{{"core/server/stamp.go", "s.rebuild.filler.Offer(at, nil, e)", ""}}},
+	{"a carried write fills no hole", "copies-fill-the-hole-of-a-first-stamp", "events is", []edit{{"core/server/carried.go", "s.rebuild.filler.Offer(at, nil, e)", ""}}},
 	{"a closing erases what a holder carries", "copies-outlive-a-closing", check.ErrLost.Error(), []edit{{"core/phone/retire.go", " + len(p.carried.IDs())", ""}}},
 	{"nobody awaits a lost author's write", "copies-of-a-thin-page-are-released", check.ErrWaited.Error(), []edit{
 		{"core/server/carried.go", "s.writes.replicator.AwaitOutside(unawaited)", ""},
