@@ -53,7 +53,7 @@ func (q *Queue) SealCharts(ids []event.ID, now int64, keys KeyRing) []byte {
 	return keys[0].Encrypt(nil, pack.Encode(all))
 }
 
-// allSightings covers the events that are held here, and those that an earlier server held until their phones are written off.
+// allSightings covers the events that are held here, and those that an earlier server held.
 func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 	members := q.history.Roster
 	for _, id := range slices.DeleteFunc(q.IDs(), members.Rejected) {
@@ -62,7 +62,7 @@ func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 	opened := map[string]bool{"": true}
 	for _, id := range slices.DeleteFunc(slices.DeleteFunc(q.lackedIDs(), members.Rejected), members.Accepted) {
 		box := members.HeldCharts(id)
-		if opened[string(box)] || members.Author(id.Phone).WrittenOff {
+		if opened[string(box)] {
 			continue
 		}
 		opened[string(box)] = true

@@ -107,6 +107,9 @@ func (d *decisions) apply(at event.Position, c Change) {
 	if len(c.Doubted) > 0 {
 		d.doubted = d.doubted.Union(c.Doubted)
 	}
+	if off := c.WriteOff; off != nil && off.Line != 0 && !off.Undo {
+		maps.DeleteFunc(d.heldCharts, func(id event.ID, _ []byte) bool { return id.Phone == off.Line })
+	}
 	if c.Review != nil {
 		for _, id := range c.Review.Events {
 			d.reviewed[id] = d.reviewed[id] || c.Review.Accepted
@@ -145,7 +148,8 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 
-// HeldCharts is those of the change that listed an event for review. Releases up to 0.7.0 gave none.
+// HeldCharts is those of the change that listed an event for review, until its phone is next written off.
+// Releases up to 0.7.0 gave none.
 func (r *Roster) HeldCharts(id event.ID) []byte { return r.heldCharts[id] }
 
 // EverReviewed is the events that have been listed for review, or rejected, in no order.

@@ -411,12 +411,20 @@ func TestADoseThatAwaitsReviewKeepsItsChartInDoubtUntilItIsRejected(t *testing.T
 }
 
 func TestAReplacementKnowsWhichChartsAwaitedReview(t *testing.T) {
+	for _, writtenOffBefore := range []bool{false, true} {
+		replaceWhileADoseIsHeld(t, writtenOffBefore)
+	}
+}
+
+func replaceWhileADoseIsHeld(t *testing.T, writtenOffBefore bool) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		w.cfg.Dealer = unlock.NewDealer([32]byte{1})
 		w.replace()
 		w.work(time.Minute)
 		w.bea.write("P-9", "register", `"body":{"name":"Other","ward":"A"}`)
-		w.do(func(srv *server.Server) { must(0, srv.Revoke("amal")) })
+		w.do(func(srv *server.Server) {
+			must(0, errors.Join(srv.WriteOffPhone("amal", writtenOffBefore), srv.Revoke("amal")))
+		})
 		w.amal.write("P-1", "drug_dose", `"body":{"drug":"morphine"}`)
 		w.work(time.Minute)
 		w.amal.Close()
@@ -428,7 +436,9 @@ func TestAReplacementKnowsWhichChartsAwaitedReview(t *testing.T) {
 			}
 		}
 		w.bea.wantDue(drugs.DueUnknown)
-		w.do(func(srv *server.Server) { must(0, srv.WriteOffPhone("amal", true)) })
+		w.do(func(srv *server.Server) {
+			must(0, errors.Join(srv.WriteOffPhone("amal", false), srv.WriteOffPhone("amal", true)))
+		})
 		w.bea.use(time.Minute, onScreen)
 		w.bea.wantDue(drugs.DueYes)
 	})
