@@ -115,22 +115,22 @@ func (o *order) waitsAfter(d *dose) bool {
 
 // waitsAfterOwn is waitsAfter, by this site's orders alone.
 func (o *order) waitsAfterOwn(d *dose) bool {
-	cameTogether := d.order != nil && o.continues() && d.order.continues() && !o.replaces(d) // whichever was continued first
+	cameTogether := d.order != nil && o.continues() && d.order.continues() && !o.hasReplaced(d) // whichever was continued first
 	switch {
 	case d.At <= o.Time && !cameTogether:
-		return compareRoutes(d.asOrdered().Route, o.Route) != differ || o.replaces(d) // a drug is often switched from one route to another
+		return compareRoutes(d.asOrdered().Route, o.Route) != differ || o.hasReplaced(d) // a drug is often switched from one route to another
 	case d.order == nil:
 		return o.sharesRoute(d) && !d.isExtra()
 	}
-	return o.sharesRoute(d) && (o.replaces(d) || o.sameRegimen(&d.order.Prescription))
+	return o.sharesRoute(d) && (o.hasReplaced(d) || o.sameRegimen(&d.order.Prescription))
 }
 
 func (o *order) sharesRoute(d *dose) bool {
 	return compareRoutes(d.asOrdered().Route, o.Route) == agree
 }
 
-// replaces reports whether a dose's order has ended, other than by the discharge that ended this one too.
-func (o *order) replaces(d *dose) bool {
+// hasReplaced reports whether a dose's order has ended, other than by the discharge that ended this one too.
+func (o *order) hasReplaced(d *dose) bool {
 	old := d.order
 	if old == nil {
 		return false

@@ -37,6 +37,8 @@ func (g *gatherer) addDoses() {
 		switch {
 		case o.Shape != drugs.Infusion: // whose amount is the whole bag's
 			d.Dose = cmp.Or(d.Dose, o.Dose)
+		case d.Given && lastOf[course] == d.ID:
+			d.Rate = cmp.Or(d.Rate, o.RunningRate, rates[course], o.Rate)
 		case d.Given:
 			d.Rate = cmp.Or(d.Rate, rates[course], o.Rate)
 			rates[course] = d.Rate
@@ -103,18 +105,42 @@ func (g *gatherer) addOrders() {
 			g.lacksIf(o.UnknownWhy != drugs.WhyUnfiled && o.UnknownWhy != drugs.WhyClock && o.UnknownWhy != drugs.WhyReferred, LacksRecords)
 		}
 		line := g.line(g.own[o.ID])
-		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), map[string]bool{}
+		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), g.delaysOf(o)
 		line.Last = g.id.abroad(g.drugs.LastUnder(o.ID))
-		for dose, waited := range g.drugs.Delays(o.ID) {
-			line.Delays[g.id.abroad(dose.Identity())] = waited
-		}
 		g.Cover.Orders, g.offered = append(g.Cover.Orders, line), append(g.offered, o)
 	}
 	g.passOnOffers()
 }
 
+// delaysOf gives an order's Delays. A dose that is only there to read delays nothing, though it may count at the receiver.
+func (g *gatherer) delaysOf(o drugs.Order) map[string]bool {
+	delays, since := map[string]bool{}, g.Cover.Made-int64(o.EveryH*float64(time.Hour.Milliseconds()))
+	for _, r := range record.Tail(g.ofKind(record.KindDose).Of(record.KindReferred), mostSeen) {
+		if o.Shape == drugs.Scheduled && r.At() > since {
+			delays[g.id.abroad(r.Identity())] = false
+		}
+	}
+	for dose, waited := range g.drugs.Delays(o.ID) {
+		delays[g.id.abroad(dose.Identity())] = waited
+	}
+	return delays
+}
+
 func (g *gatherer) hasEnded(p drugs.Prescription) bool {
 	return p.EndsAt != 0 && p.EndsAt <= g.Cover.Made
+}
+
+// endedBy gives the order that a record stops or, as its next version in FHIR, changes. It is nil if there is none.
+func (g *gatherer) endedBy(r *record.Record) *record.Record {
+	if r.Stops() {
+		return g.own[r.Ref("stop")]
+	}
+	for _, pair := range record.Tail(g.versions, record.LeastReach) {
+		if now := g.orders[r.ID]; pair[1].ID == r.ID && (now.Stopped || now.OnHold || now.Text != g.orders[pair[0].ID].Text) {
+			return g.own[pair[0].ID]
+		}
+	}
+	return nil
 }
 
 // passOnOffers offers what came with the patient, if nobody here has decided about it or ordered its drug.
