@@ -291,8 +291,13 @@ func TestAPhoneKeepsWhatFitsAndIsOwedNothingMore(t *testing.T) {
 	if kept.Fit(kept.Bytes(), 0) || !kept.Fit(kept.Bytes()-1, 0) || kept.Holding().Volumes.Len() == all.Volumes.Len() || kept.Holding().Sections != all.Sections {
 		t.Errorf("with a byte less room it keeps %v", kept.Holding())
 	}
-	if !kept.DropRevoked(keys{revoked: true}) || kept.Bytes() != 0 || len(disk.List()) != 0 {
-		t.Error("it keeps what a revoked server signed")
+	if !kept.DropRevoked(keys{revoked: true}) {
+		t.Error("it drops nothing that a revoked server signed")
+	}
+	left := directory.Open(disk).Read(all) // the snapshot may have the only copies of lost entries
+	if directory.Open(disk).Holding().Sections != all.Sections || len(left) != len(disk.List()) ||
+		slices.ContainsFunc(left, func(p directory.Part) bool { return !p.Name.Kind.IsSection() }) {
+		t.Errorf("of what a revoked server signed it keeps %v, and should keep the snapshot alone", kept.Holding())
 	}
 }
 

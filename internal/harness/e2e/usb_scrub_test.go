@@ -1,3 +1,5 @@
+//go:build unix
+
 package e2e
 
 import (
@@ -5,6 +7,7 @@ import (
 	encoding "encoding/binary"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lifeboat/internal/model/event"
@@ -17,6 +20,7 @@ func TestDamageToTheOpenPageOnAStickIsFoundAndMended(t *testing.T) {
 	var open event.Position
 	check(t, open.UnmarshalText([]byte(phones[0].told("safe")[phones[0].lines].Position)))
 	first.awaitStickAsOfNow()
+	check(t, first.cmd.Process.Signal(syscall.SIGSTOP)) // or it could mend the damage before that has been seen
 	eachFile(t, site.path("stick"), func(path string, data []byte) {
 		// A run's key begins with "r" and its term.
 		if at := bytes.LastIndex(data, encoding.BigEndian.AppendUint64([]byte("r"), uint64(open.Term))); at >= 0 && strings.HasSuffix(path, ".v1") {
@@ -31,6 +35,7 @@ func TestDamageToTheOpenPageOnAStickIsFoundAndMended(t *testing.T) {
 	if sound() {
 		t.Fatal("nothing was damaged")
 	}
+	check(t, first.cmd.Process.Signal(syscall.SIGCONT))
 	eventually(t, "the copy is sound", sound)
 	first.awaitStick("current", 16)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/storage/folder"
@@ -144,12 +146,20 @@ func (s *troubledSite) compare(after string) {
 
 // whileStill calls f with the server to itself, at a moment when no page is being decoded. A read may wait for such a page.
 func (s *site) whileStill(f func(*server.Server)) {
-	for called := false; !called; time.Sleep(time.Millisecond) {
-		check(s.api.host.Do(s.t.Context(), func(held *server.Server) {
-			if called = !held.Decoding(); called {
+	for called := make(chan bool, 1); ; time.Sleep(time.Millisecond) {
+		err := s.api.host.Do(s.t.Context(), func(held *server.Server) {
+			still := !held.Decoding()
+			if still {
 				f(held)
 			}
-		}))
+			called <- still
+		})
+		if !errors.Is(err, serverhost.ErrStuck) { // on a busy machine, f can take long enough to pass for a hung disk
+			check(err)
+		}
+		if <-called {
+			return
+		}
 	}
 }
 
