@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
@@ -53,7 +52,7 @@ func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
 	}
 }
 
-func TestADoseThatFHIRSendsAgainAsAnErrorIsWithdrawn(t *testing.T) {
+func TestADoseThatFHIRSendsAgainAsAnErrorIsRaisedUntilItIsCorrected(t *testing.T) {
 	s := clinictest.New()
 	s.Write(0, "P", "register", `{"admit":true}`)
 	order := s.Write(0, "P", "drug_order", `{"drug":"cefazolin","dose":"2 g"}`)
@@ -61,5 +60,21 @@ func TestADoseThatFHIRSendsAgainAsAnErrorIsWithdrawn(t *testing.T) {
 		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","status":%q,"request":{"reference":"MedicationRequest/%s"}}`, status, order)
 	}
 	p := patient(t, s, "P")
-	knownbug.Expect(t, "N770", !p.Orders[0].Completed || len(p.Alerts) > 0, "the dose still counts as given, with no alert")
+	equal(t, "alerts", len(p.Alerts), 1)
+	s.Write(1, "P", "correction", `{"target":%q}`, p.Doses[0].ID)
+	p = patient(t, s, "P")
+	equal(t, "the order and the alerts", []any{p.Orders[0].DueState, len(p.Alerts)}, []any{"yes", 0})
+}
+
+func TestABolusDoesNotHaltTheInfusionThatItIsGivenBeside(t *testing.T) {
+	for _, start := range []string{`"resourceType":"MedicationAdministration","id":"a","status":"in-progress"`, `"rate":"5 ml/h"`} {
+		s := clinictest.New()
+		s.Write(0, "P", "register", `{"admit":true}`)
+		order := s.Write(0, "P", "drug_order", `{"drug":"heparin","shape":"infusion","rate":"5 ml/h"}`)
+		s.Write(0, "P", "drug_dose", `{%s,"order":%q}`, start, order)
+		s.Now = s.Now.Add(time.Hour)
+		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"b","status":"completed","effectivePeriod":{"start":%q,"end":%q},"order":%q}`,
+			s.Now.Add(-3*time.Minute).Format(time.RFC3339), s.Now.Format(time.RFC3339), order)
+		equal(t, "whether it runs", patient(t, s, "P").Orders[0].RunningSince != 0, true)
+	}
 }
