@@ -36,6 +36,11 @@ func (w *World) allCopied() error {
 			if author.app.engine.Mesh().Copied().Has(e.ID) {
 				continue
 			}
+			if len(author.disk.rotten) > 0 {
+				if _, intact := author.app.engine.OwnWrite(e.ID); !intact {
+					continue
+				}
+			}
 			if able := slices.DeleteFunc(slices.Clone(sound), func(d *device) bool { return !d.couldHold(e) }); w.hasHub(sound) && author.sufficeWith(able) {
 				return fmt.Errorf("%w: %s reaches a hub and phones with room, and its write %s is not copied", check.ErrWaited, author.name, e.ID)
 			}
