@@ -4,7 +4,7 @@
 
 | Id | It now demands | Still excused |
 | --- | --- | --- |
-| J3 | Before budgets are lifted, each write is copied if enough phones have room for it. That includes a cloned, damaged or retiring author's. | Faults end first. A write whose own record is damaged (seed 93000108). Such phones are not counted on as holders. |
+| J3 | Before budgets are lifted, each write is copied if enough phones have room for it. That includes a cloned, damaged or retiring author's. | Faults end first. A write whose own record is damaged (seed 93000108). A clone that calls local what its twin has copied to phones that are now full (93000191). Such phones are not counted on as holders. |
 | J4 | It looks for a standby all through its wait. | |
 | J5 | An author posts all that it saved in its last 10 s with a server, whatever it calls unposted. | An earlier boot, a body over 32 KiB, and a forward step of its clock |
 | J6 | The deadline for safe holds while any three phones have no budget. | `whole` for an unlisted phone after a theft, and all that is not simulated |

@@ -50,12 +50,13 @@ func (w *World) allCopied() error {
 	return nil
 }
 
-// couldHold reports whether a phone carries a write already, or has room for it unpacked.
+// couldHold reports whether a phone carries a write already, or has room for it unpacked. A clone need not learn of the
+// copies that its twin has put on a full phone.
 func (d *device) couldHold(e event.Event) bool {
 	const signedBytes = 1 << 10
 	engine := d.app.engine
 	room := engine.Carried().RoomFor(e.ID.Phone, engine.Mesh().LimitFor([]event.Event{e}))
-	return engine.Carried().IDs().Has(e.ID) || room > int64(len(e.Append(nil))+signedBytes)
+	return engine.Carried().IDs().Has(e.ID) && !d.world.copied[e.ID.Phone] || room > int64(len(e.Append(nil))+signedBytes)
 }
 
 // shutOut reports whether some phone may rightly refuse to deal with this one.
