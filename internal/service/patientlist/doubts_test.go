@@ -78,3 +78,14 @@ func TestAnAgeIsReadWithItsUnitAndItsBirth(t *testing.T) {
 		"ID,Age,DOB\n1,2,1970-01-01\n2,6,2025-09-01\n3,40,1980": "line 2: Its age, 2, does not fit…\nline 3: Its age…\n3 age=40 born=1980",
 	})
 }
+
+func TestLettersInACodeTellOfNoDeath(t *testing.T) {
+	lists := map[string]string{}
+	for _, code := range []string{"b3f50dcd", "5d32dcd0", "dcd71452", "7RIP"} {
+		lists["ID,Name,Notes\n1,Li,"+code] = "1 name=Li note=" + code
+	}
+	for _, remark := range []string{"DCD", "dcd3/1", "3/1died", "died14h30", "died0430"} {
+		lists["ID,Name,Notes\n1,Li,"+remark] = "line 2: Notes: …"
+	}
+	readAs(t, lists)
+}
