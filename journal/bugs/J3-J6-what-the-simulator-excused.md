@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | J3 | Before budgets are lifted, each write is copied if enough phones have room for it. That includes a cloned, damaged or retiring author's. | Faults end first. A write whose own record is damaged (seed 93000108). A clone that calls local what its twin has copied to phones that are now full (93000191). Such phones are not counted on as holders. |
 | J4 | It looks for a standby all through its wait. | |
-| J5 | An author posts all that it saved in its last 10 s with a server, whatever it calls unposted. | An earlier boot, a body over 32 KiB, and a forward step of its clock |
+| J5 | An author posts all that it saved in its last 10 s with a server, whatever it calls unposted. | An earlier boot, a body over 32 KiB, and what it saved within 10 s of a forward step of its clock (seeds 92000010, 95000048 and 95000199). Colleagues then doubt their doses. |
 | J6 | The deadline for safe holds while any three phones have no budget. | `whole` for an unlisted phone after a theft, and all that is not simulated |
 
 | Bug | Cause | Fix | Story |

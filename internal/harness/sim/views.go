@@ -108,7 +108,7 @@ func (d *device) followSavedNews() {
 	}
 	ahead := time.Duration(d.app.engine.SiteTime(d.world.clock(d.offset)))*time.Millisecond - now
 	if ahead-s.ahead > time.Second {
-		s.since = now
+		s.since = now + savedNewsFor // it may be told only after a slow sync of a write that it had saved before
 	}
 	s.ahead = ahead
 }
