@@ -21,3 +21,5 @@
 **A wrong guess.** Three failures of J3 were the checker's: one author gets only half of a holder's room. The promises now say so.
 
 **Cost.** A write that has left memory is read once more when it becomes safe.
+
+**Open.** Seed 95000536 leaves a write local among full holders, and has not been shrunk. Probably they carry it already, and its author never asks again, since it stops at an earlier write that does not fit.

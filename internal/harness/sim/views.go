@@ -106,8 +106,8 @@ func (d *device) followSavedNews() {
 	if d.app.link != nil {
 		s.since = max(s.since, now-savedNewsFor)
 	}
-	ahead := time.Duration(d.app.engine.SiteTime(d.world.clock(d.offset)))*time.Millisecond - now
-	if ahead-s.ahead > time.Second {
+	ahead := time.Duration(d.app.engine.SiteTime(d.world.clock(d.offset)))*time.Millisecond - now + d.offset // a server may correct a step between two ticks
+	if s.ahead != 0 && ahead-s.ahead > time.Second {
 		s.since = now + savedNewsFor // it may be told only after a slow sync of a write that it had saved before
 	}
 	s.ahead = ahead
