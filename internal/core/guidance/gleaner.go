@@ -30,10 +30,16 @@ func NewGleaner(h *history.History, offers *Offers, trove *Trove) *Gleaner {
 	return &Gleaner{history: h, offers: offers, trove: trove}
 }
 
-// unseen is the sections of a phone's snapshot that have not been looked at, if that reaches the first missing entries.
+// unseen is the sections of a phone's snapshot that have not been looked at, if that reaches the first missing entries,
+// or goes beyond its signer's revocation. Void positions are not missing, but their events may be nowhere else.
 func (g *Gleaner) unseen(phone *clients.Client, lacking event.Span) directory.Holding {
 	has, given := g.offers.Of(phone), g.given.Of(phone)
-	if !lacking.Valid() || len(has.Snapshot) != 1 || has.Signer == g.history.Term() || has.Snapshot[0].Last().Before(lacking.First()) {
+	if len(has.Snapshot) != 1 || has.Signer == g.history.Term() {
+		return directory.Holding{}
+	}
+	reachesGap := lacking.Valid() && !has.Snapshot[0].Last().Before(lacking.First())
+	reachesVoid := g.history.Void.Overlaps(has.Snapshot[0]) && has.SnapshotRevoked(g.history.Roster)
+	if !reachesGap && !reachesVoid {
 		return directory.Holding{}
 	}
 	seen := g.trove.named(has.Snapshot, has.Signer).seen
@@ -46,7 +52,7 @@ func (g *Gleaner) unseen(phone *clients.Client, lacking event.Span) directory.Ho
 // Seek is a phone whose snapshot may have missing entries that no other has brought, or nil.
 func (g *Gleaner) Seek(among []*clients.Client) (best *clients.Client, wanted directory.Holding) {
 	lacking := g.trove.firstLacking()
-	if !lacking.Valid() {
+	if !lacking.Valid() && len(g.history.Void) == 0 {
 		return nil, wanted
 	}
 	for _, c := range among {

@@ -26,6 +26,7 @@ func (q *Queue) vacant(at event.Position) bool {
 func (q *Queue) HoldEntries(entries []event.Entry) {
 	for i := range entries {
 		if e := &entries[i]; e.AsWritten().Check() == nil {
+			q.noteVoid(e)
 			q.holdEntry(e)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
+	"slices"
 
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/checkpoint"
@@ -64,10 +65,11 @@ func (s *Server) ReceiveCheckpoints(sender roster.Member, issues []checkpoint.Is
 }
 
 // ReceivePart takes a part of the directory from a phone that is not revoked, if anything is missing. Counts say whose the
-// missing entries are, and a snapshot has some of them.
+// missing entries are, and a snapshot has some of them. One that reaches void positions is taken in any case.
 func (s *Server) ReceivePart(key trust.Key, part directory.Part) error {
 	sender, err := s.sender(key)
-	if missing, _ := s.history.Missing(); err != nil || sender.Revoked || missing == 0 {
+	reachesVoid := part.Name.Kind.IsSection() && slices.ContainsFunc(part.Name.Span, s.history.Void.Overlaps)
+	if missing, _ := s.history.Missing(); err != nil || sender.Revoked || missing == 0 && !reachesVoid {
 		return err
 	}
 	from := &client{Member: sender}

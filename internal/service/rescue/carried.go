@@ -17,8 +17,9 @@ type carried struct {
 }
 
 // addCarried adds, as further outboxes, the writes that the phones held for others. It believes them as a server would.
-// It returns the ids of those that could not be unlocked.
-func (p *Pool) addCarried() (locked stretch.Ranges) {
+// It returns the ids of those that it added, and of those that could not be unlocked.
+func (p *Pool) addCarried() (added map[event.ID]bool, locked stretch.Ranges) {
+	added = map[event.ID]bool{}
 	digests := map[event.ID]event.Hash{}
 	for _, e := range slices.Concat(p.outboxes...) {
 		digests[e.ID] = stretch.Digest(&e)
@@ -42,7 +43,7 @@ func (p *Pool) addCarried() (locked stretch.Ranges) {
 				p.report.Aside = append(p.report.Aside, e.ID)
 			case p.keepOut(e, p.roster.Doubts(e.ID, s.by)):
 			case !met:
-				digests[e.ID] = digest
+				digests[e.ID], added[e.ID] = digest, true
 				byBoot[e.ID.OfBoot()] = append(byBoot[e.ID.OfBoot()], e)
 			}
 		}
@@ -53,7 +54,7 @@ func (p *Pool) addCarried() (locked stretch.Ranges) {
 	}
 	slices.SortFunc(p.report.Aside, event.ID.Compare)
 	p.report.Aside = slices.Compact(p.report.Aside)
-	return locked
+	return added, locked
 }
 
 // notHeld is those of some writes that a ledger lacks.

@@ -41,7 +41,7 @@ func (h *History) showsBeginnings(term event.Term) bool {
 func (p *Pool) Merge() (*History, error) {
 	coded, codedVoid := p.decodeShares()
 	p.applyRoster()
-	locked := p.addCarried()
+	onlyCarried, locked := p.addCarried()
 	site := history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
 	l := site.Ledger
 	p.absorb(l)
@@ -55,7 +55,8 @@ func (p *Pool) Merge() (*History, error) {
 	}
 	unread := coded.Union(p.encrypted)
 	p.extend(site, unread)
-	if err := p.glean(site); err != nil {
+	unproved, err := p.glean(site)
+	if err != nil {
 		return nil, err
 	}
 	stamped := site.Stamped().Union(site.Unaccounted(unread.Union(codedVoid)))
@@ -63,15 +64,20 @@ func (p *Pool) Merge() (*History, error) {
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0
 	}
-	doubtful = p.withoutRejected(doubtful)
+	doubtful = p.withoutRejected(eachOnce(append(doubtful, unproved...)))
 	intruded := review.OpenQueue(site, memstore.New()).Intruded()
 	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
 	for _, e := range waiting {
-		if len(l.Stamps(e.ID)) == 0 {
+		switch {
+		case len(l.Stamps(e.ID)) > 0:
+			continue
+		case onlyCarried[e.ID]:
+			l.StampCarried(e, 0, false)
+		default:
 			l.Stamp(e, 0, false)
-			p.report.Unstamped++
 		}
+		p.report.Unstamped++
 	}
 	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded}
 	if len(p.HolderKeys) > 0 || p.roster.Phones() == 1 {

@@ -55,7 +55,7 @@ type Report struct {
 	Unreviewed stretch.Ranges
 	// Encrypted counts the runs on holders' phones that could not be decrypted.
 	Encrypted int
-	// LockedSnapshot is set if something is missing, and a phone has a snapshot that was not opened.
+	// LockedSnapshot is set if something is missing or void, and a phone has a snapshot that was not opened.
 	LockedSnapshot bool
 	// Lagging names the phones that missed a change of kit. They have no share in the keys of what holders have kept since.
 	Lagging []string

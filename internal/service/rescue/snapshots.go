@@ -22,15 +22,27 @@ func (p *Pool) addSections(parts []directory.Part) {
 }
 
 // glean takes in what the snapshots have of the missing entries, as a server does once those are written off.
-func (p *Pool) glean(site *history.History) error {
+// It returns those that only an operator can vouch for: the void ones, and any that a thief could have signed.
+func (p *Pool) glean(site *history.History) (doubtful []event.Entry, _ error) {
 	missing := site.Extent.Minus(site.Ledger.Held(site.Extent))
+	lacked := missing.Union(site.Void)
 	var found []event.Entry
 	for _, part := range p.sections {
-		if len(missing) > 0 && part.WorthKeeping(p.roster) {
-			opened := p.DirectoryKeys.Unlock(part)
-			p.report.LockedSnapshot = p.report.LockedSnapshot || len(opened[0].Data) == 0
-			found = append(found, directory.Guide{}.With(opened).Snapshot().Within(missing)...)
+		if len(lacked) == 0 || !part.WorthKeeping(p.roster) && !part.EverSigned(p.roster) {
+			continue
+		}
+		opened := p.DirectoryKeys.Unlock(part)
+		if len(opened[0].Data) == 0 && (len(missing) > 0 || slices.ContainsFunc(part.Name.Span, site.Void.Overlaps)) {
+			p.report.LockedSnapshot = true
+		}
+		snapshot := directory.Guide{}.With(opened).Snapshot()
+		if part.WorthKeeping(p.roster) {
+			found = append(found, snapshot.Within(missing)...)
+			doubtful = append(doubtful, snapshot.Within(site.Void)...)
+		} else {
+			doubtful = append(doubtful, snapshot.Within(lacked)...)
 		}
 	}
-	return p.takeIn(site.Ledger, eachOnce(found))
+	malformed := func(e event.Entry) bool { return e.AsWritten().Check() != nil }
+	return slices.DeleteFunc(doubtful, malformed), p.takeIn(site.Ledger, eachOnce(found))
 }

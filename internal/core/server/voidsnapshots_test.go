@@ -1,0 +1,101 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/service/rescue"
+	"lifeboat/internal/service/rescue/bundle"
+)
+
+// withSnapshotsBeyondARevocation is a site whose first server was revoked by one that had heard of none of its pages.
+// The late phones, which are still away, have some allergies in their snapshots, one for each page covered, and no runs.
+func withSnapshotsBeyondARevocation(t *testing.T) (s *site, late []*phone.Phone, saved int) {
+	s = newSite(t, shortPaged)
+	disks := s.enrolOnDisks(3, phone.Config{})
+	before := disks[0].Clone()
+	s.workLong()
+	s.phones[0], late = must(phone.Open(before, phone.Config{Random: s.random})), s.phones[1:]
+	for _, p := range late {
+		for _, it := range p.RunStore().Items() {
+			p.RunStore().Remove(it)
+		}
+	}
+	s.connect(s.phones[0])
+	s.revokeFirstServerLater()
+	parts := late[0].SnapshotAndCounts()
+	section := parts[slices.IndexFunc(parts, func(p directory.Part) bool { return p.Name.Kind.IsSection() })]
+	return s, late, int(section.Name.Span[0].To) / shortPage
+}
+
+func (s *site) revokeFirstServerLater() {
+	s.run(10 * time.Second)
+	s.pass(time.Hour)
+	dead, _ := s.server.Roster().ServerOf(s.server.Roster().Vector()[0].Term)
+	check(s.t, s.server.RevokeServer(s.root, dead))
+	s.run(5 * time.Second)
+}
+
+func (s *site) rescuedWith(keys ...directory.Key) rescue.Report {
+	pool := rescue.Pool{DirectoryKeys: keys}
+	for _, p := range s.phones {
+		check(s.t, pool.Add(must(bundle.Parse(bundle.Of(p).Marshal()))))
+	}
+	return must(pool.Merge()).Report
+}
+
+func TestASnapshotBeyondARevocationIsReviewed(t *testing.T) {
+	s, late, saved := withSnapshotsBeyondARevocation(t)
+	s.connect(late...)
+	s.run(10 * time.Second)
+	if n := len(s.server.ForReview()); n != saved {
+		t.Fatalf("%d events are held, and there were %d allergies", n, saved)
+	}
+	s.syncAll() // which must not replace those snapshots
+	s.replace()
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	check(t, s.server.AcceptEvents(s.server.HeldForReview().IDs()))
+	s.run(5 * time.Second)
+	if n := allergies(must(s.server.Chart(longStay)())); n != saved {
+		t.Errorf("the next server accepts them, and has %d of %d", n, saved)
+	}
+}
+
+func TestASnapshotBeyondARevocationIsReviewedFromAFile(t *testing.T) {
+	s, late, saved := withSnapshotsBeyondARevocation(t)
+	for _, part := range late[0].SnapshotAndCounts() {
+		check(t, s.server.ReceivePart(late[0].Key(), part))
+	}
+	held, stamps := len(s.server.ForReview()), len(must(s.server.HeldForReview().Voids()))
+	if held != saved || stamps != held {
+		t.Errorf("%d events are held, %d with their positions, and there were %d allergies", held, stamps, saved)
+	}
+}
+
+func TestARescueHoldsASnapshotBeyondARevocationForReview(t *testing.T) {
+	s, _, saved := withSnapshotsBeyondARevocation(t)
+	if got := s.rescuedWith(shortPaged.DirectoryKey); got.Events != 0 || got.ForReview != saved || got.LockedSnapshot {
+		t.Errorf("with the kit: %+v", got)
+	}
+	if got := s.rescuedWith(); !got.LockedSnapshot {
+		t.Errorf("with no kit: %+v", got)
+	}
+}
+
+func TestARescueHoldsWhatARevokedServersSnapshotHasOfAGapForReview(t *testing.T) {
+	s, disks := withoutItsSecondPage(t)
+	present := s.phones[1:]
+	for i := range present {
+		directory.Open(disks[i+1]).Fit(0, 0)
+		present[i] = must(phone.Open(disks[i+1], phone.Config{Random: s.random}))
+	}
+	s.connect(present...)
+	s.revokeFirstServerLater()
+	if got := s.rescuedWith(shortPaged.DirectoryKey); got.ForReview != 1 || got.Missing.Len() != shortPage {
+		t.Errorf("%+v", got)
+	}
+}
