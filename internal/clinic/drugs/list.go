@@ -59,6 +59,8 @@ type order struct {
 	unfiled     []*dose        // those that may be its own
 	parted      record.History // its record and its latest dose, if that is on another chart
 	lastVersion *record.Record // the one that it replaced, if FHIR has sent it again
+
+	goesOnElsewhere bool // a newest referral has its course open
 }
 
 // A dose is a Dose with its record and its order.

@@ -26,13 +26,17 @@ func (l *List) readCourses() {
 		lastSent[offer.Course] = cmp.Or(offer.Last, lastSent[offer.Course])
 		maps.Copy(delays[offer.Course], offer.Delays)
 	}
+	goesOn := map[string]bool{}
+	for _, offer := range record.Offers(l.chart.History.NewestCovers()...) {
+		goesOn[offer.Course] = goesOn[offer.Course] || !offer.PassedOn()
+	}
 	latest := map[string]*order{}
 	for _, o := range l.orders {
 		o.course = o.record.Course()
 		if drug := offered[o.record.Field("continues")]; drug != nil && drug.listed && o.name.listed && drug.key != o.drugKey {
 			o.course = o.ID.String()
 		}
-		o.delays, o.lastSent = delays[o.course], lastSent[o.course]
+		o.delays, o.lastSent, o.goesOnElsewhere = delays[o.course], lastSent[o.course], goesOn[o.course]
 		o.earlier, latest[o.course] = latest[o.course], o
 	}
 }
@@ -59,7 +63,11 @@ func (l *List) inheritDoses() {
 	for _, o := range l.orders {
 		own := len(o.doses)
 		if o.earlier != nil && o.earlier.Stopped {
-			o.doses = append(o.doses, record.Tail(o.earlier.doses, record.LeastReach)...)
+			for _, d := range record.Tail(o.earlier.doses, record.LeastReach) {
+				if !d.guessedFor(o) {
+					o.doses = append(o.doses, d)
+				}
+			}
 		}
 		if o.continues() && o.lastSent != "" {
 			near := record.Tail(l.doses, record.Reach(len(l.orders)))
@@ -76,11 +84,33 @@ func (l *List) inheritDoses() {
 	}
 }
 
+// guessedFor reports whether a dose came from another course than that of the order which it is filed under.
+func (d *dose) guessedFor(o *order) bool {
+	return cmp.Or(d.record.Field(record.FieldCourse), o.course) != o.course
+}
+
+// keepOwnRates has an infusion that staff typed here take no rate from another course, when they start it and give none.
+func (o *order) keepOwnRates() {
+	rate, guessed := o.Rate, false
+	for _, d := range o.doses {
+		switch {
+		case d.guessedFor(o):
+			guessed = true
+		case !d.Given:
+			rate = o.Rate
+		case d.Rate != "":
+			rate = d.Rate
+		case guessed && !o.continues():
+			d.Rate = rate
+		}
+	}
+}
+
 // waitedAfter is waitsAfter for a dose that was given while another order stood for the course, here or at another site.
 func (o *order) waitedAfter(d *dose) (waited, known bool) {
 	if len(o.delays) > 0 {
 		if said, known := o.delays[d.record.Identity()]; known {
-			return said || o.replaces(d) && d.order.stoppedAt > o.Time && o.sharesRoute(d), true
+			return said || o.hasReplaced(d) && d.order.stoppedAt > o.Time && o.sharesRoute(d), true
 		}
 	}
 	for e, n := o.earlier, 0; e != nil && n < record.LeastReach; e, n = e.earlier, n+1 {
@@ -137,11 +167,10 @@ func (l *List) doubtReferred() {
 }
 
 // ofAnotherCourse reports whether a referred dose was under an order that this one cannot stand for. One of the same shape
-// can, if staff typed it themselves.
+// can, if staff at either site typed it again in place of continuing it.
 func (d *dose) ofAnotherCourse(o *order) bool {
 	shape := d.record.Field(record.FieldShape)
-	delays, known := o.delays[d.record.Identity()]
-	return shape != "" && (shape != o.Shape || o.continues()) || known && !delays
+	return shape != "" && (shape != o.Shape || o.continues() || o.goesOnElsewhere)
 }
 
 // wasUnscheduled reports whether a referred dose was under an order that has no schedule. With no order here, it is an extra.
