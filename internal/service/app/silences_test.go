@@ -49,6 +49,7 @@ func (r *radio) dial(ctx context.Context, url string) (link transport.Link, err 
 }
 
 func (r *radio) setReach(inReach bool) {
+	defer synctest.Wait() // or a write could still slip through a link that is closing
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.off = !inReach; r.off {
