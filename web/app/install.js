@@ -106,11 +106,16 @@ export async function keepInstalled(status) {
   const address = currentSite()?.address;
   if (address !== undefined && !(await call("servers")).includes(address) && !status().online)
     await call("lookAt", address);
-  const mood = () => (kept?.whole && status().online ? "calm" : "troubled");
+  // A new worker shows that the server may have a new release. It brings none itself, since anybody may have sent it.
+  let newWorker = false;
+  (await navigator.serviceWorker.getRegistration())?.addEventListener("updatefound", () => (newWorker = true));
+  const mood = () => (kept?.whole && status().online && !newWorker ? "calm" : "troubled");
   for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs.troubled)) {
     if (mood() === "troubled" || performance.now() - lookedAt >= lookEveryMs.calm) await look();
     if (performance.now() - asked < askEveryMs[mood()] * spread) continue;
+    const { online } = status();
     await askServer()
+      .then(() => (newWorker &&= !online))
       .then(moveWorker)
       .catch(() => {}); // there may be no server
     await look();
