@@ -1,6 +1,6 @@
 # N597. With no server, a phone can stay alone with a revoked hub
 
-Fixed. Found by the soak, at seed 3500073. Its shortest story passed with 60 other seeds.
+Fixed; also listed as R18. Found by the soak, at seed 3500073. Its shortest story passed with 60 other seeds.
 
 **It shows** as one phone that hears none of its colleagues, and that they do not hear, for over three minutes. Neither side counts the other as heard, and nothing is lost.
 

@@ -1,6 +1,6 @@
 # N601: a change of kit revokes a spare that already had the new kit
 
-Open. It was found while mending the like fault of a leader, in [N584](N584.md). No record is lost.
+Since [fixed](N601-early-spare-is-revoked.md); also listed as R26. It was found while mending the like fault of a leader, in [N584](N584.md). No record is lost.
 
 A change of kit revokes each server on the roster, unless the roster shows that the new kit made it. Only a term's opening has a server's certificate, and a spare has opened no term.
 So a spare that follows the leader between its restart with the new kit and the end of the change is revoked. `--kit` gives a new key only to a server of an earlier kit, so this one needs an empty folder.

@@ -11,3 +11,5 @@ Fixed. An independent tester (a model) found it.
 **Test.** `TestABusyPhonePassesOnAllThatItSavedAsTheServerDied`. It fails on 0.7.0.
 
 **Cost.** That memory, and more posts as an outage begins.
+
+The project's own records had this as R11.

@@ -11,3 +11,5 @@ Fixed. An independent tester (a model) found it.
 **Test.** `TestAPhoneThatVanishesInUsePutsItsWardsDosesInDoubt` fails on 0.7.0. `TestAPhoneThatIsPutAwayOrClosedCastsNoDoubt` and `TestDoubtIsRareOnAnOrdinaryDay` hold the other side.
 
 **Cost.** A battery that dies in use has staff asked once about each of the ward's orders. Stopping a phone waits up to a second for the server.
+
+The project's own records had this as R2.
