@@ -27,4 +27,4 @@ That was not built. A key that needs the PIN would not help, since the false pag
 **Cost.** An app that is whole, but too broken to start, no longer mends itself. The release that follows such a one must keep itself in `install` again.
 
 **What the partial fix broke.** An update of the same protocol then came only at the page's next question, up to four minutes later, and `releases.test.js` failed.
-The page now asks within 30 s of the browser's finding a new worker. The test is unchanged.
+The page now asks within 5 s of the browser's finding a new worker. The test is unchanged.

@@ -108,9 +108,13 @@ export async function keepInstalled(status) {
     await call("lookAt", address);
   // A new worker shows that the server may have a new release. It brings none itself, since anybody may have sent it.
   let newWorker = false;
-  (await navigator.serviceWorker.getRegistration())?.addEventListener("updatefound", () => (newWorker = true));
+  let asked = -Infinity;
+  (await navigator.serviceWorker.getRegistration())?.addEventListener("updatefound", () => {
+    newWorker = true;
+    asked = -Infinity;
+  });
   const mood = () => (kept?.whole && status().online && !newWorker ? "calm" : "troubled");
-  for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs.troubled)) {
+  for (let spread = 1; ; await rest(lookEveryMs.troubled)) {
     if (mood() === "troubled" || performance.now() - lookedAt >= lookEveryMs.calm) await look();
     if (performance.now() - asked < askEveryMs[mood()] * spread) continue;
     const { online } = status();
