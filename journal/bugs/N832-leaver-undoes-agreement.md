@@ -11,3 +11,5 @@
 **What was rejected.** Comparing the positions of the revocation and the change. A thief with the old kit and three revoked phones could put his change in an earlier term.
 
 **Test.** The story `kit-changed-and-an-agreeing-phone-leaves`.
+
+With this fix, the newcomer in `kit-changed` can follow by the agreements alone, so that story no longer caught a phone that ignores its server's kit. `kit-changed-before-most-phones-join` does.

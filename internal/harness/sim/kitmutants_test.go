@@ -12,7 +12,7 @@ var stranger = check.ErrStranger.Error()
 var kitMutants = []storyMutant{
 	{"a replaced kit still makes a server", "kit-changed", stranger, []edit{{"format/roster/revocations.go", "return ended || r.ServerRevoked(", "return false && ended || r.ServerRevoked("}}},
 	{"a phone forgets its kit at a restart", "kit-changed", "kit is", []edit{{"format/roster/kits.go", "r.store.Put(trustedKey, pack.Record(lineage))", ""}}},
-	{"a new phone does not follow its server's kit", "kit-changed", "kit is", []edit{{"core/phone/link.go", "p.roster.TrustKit(p.link.server.Lineage)", ""}}},
+	{"a new phone does not follow its server's kit", "kit-changed-before-most-phones-join", "kit is", []edit{{"core/phone/link.go", "p.roster.TrustKit(p.link.server.Lineage)", ""}}},
 	{"a change voids what the old kit signed", "kit-changed", "events is", []edit{{"core/server/kit.go", "change.Positions = s.borneOut(change.Servers...)", ""}}},
 	{"only a phone that has agreed follows", "kit-changed-while-a-phone-is-off", "kit is", []edit{{"core/phone/kit.go", " || p.othersHaveAgreedTo(c))", ")"}}},
 	{"a later server of the old kit is believed", "kit-changed-while-a-phone-is-off", "review is", []edit{{"format/roster/revocations.go", "l.kit != r.kit {", "false {"}}},
