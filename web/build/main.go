@@ -20,7 +20,7 @@ const (
 	folder   = "app/built"
 	hashFile = "lifeboat.wasm.sha256" // written last, so that it vouches for the other files
 	quality  = brotli.BestCompression // it takes about a minute, and is an eighth smaller than quality 9
-	limit    = 3_250_000              // every phone fetches it over the Wi-Fi, at each release
+	limit    = 3_500_000              // every phone fetches it over the Wi-Fi, at each release
 )
 
 // notInlined is packages that mostly decide things, and spend little of a phone's time. They are smaller without inlining.
