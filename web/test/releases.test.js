@@ -138,3 +138,20 @@ test("a later protocol at another address updates the app, and loses nothing", a
   await phone.enterPin();
   await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
 });
+
+test("browsers of 0.7.0 unlock their upgraded server, and are then updated", async (t) => {
+  const { site, phone } = await foundWith(t, program("0.7.0"));
+  const others = [];
+  for (const name of ["blue", "green"]) others.push(await Phone.enrol(site, { name, carer: "Amina" }));
+  await eventually(() => assert.ok(!JSON.parse(site.run("status", "--json")).role.key_on_disk));
+  for (const other of others) await other.close();
+  await site.stop();
+  await phone.press("Ward");
+  await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+
+  site.binary = binary;
+  await site.serve();
+  await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+  await phone.enterPin();
+  await eventually(() => assert.match(site.run("export", "--partial"), /P-2/));
+});

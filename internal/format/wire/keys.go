@@ -9,6 +9,10 @@ type Keys struct {
 	Keys unlock.PhoneKeys
 }
 
+// UnlocksSince is the first protocol that has AskKey and GiveKey. No later one may change them, or a server that has been
+// upgraded could not be unlocked by its phones.
+const UnlocksSince = 5
+
 // AskKey is a locked server's answer to a Hello. The Challenge follows once the server has its key.
 type AskKey struct {
 	_       struct{} `cbor:",toarray"`

@@ -214,8 +214,8 @@ func (h *Host) askPhone(conn transport.Link) {
 	if err != nil {
 		return
 	}
-	// A phone of another release cannot help. It waits for one that can, and the server then tells it what is wrong.
-	if hello.Version == wire.Version && h.Locked() && h.takeKeyFrom(conn) != nil {
+	// A phone of another release is asked too, since a browser gets its update only from a server that has its key.
+	if hello.Version >= wire.UnlocksSince && h.Locked() && h.takeKeyFrom(conn) != nil {
 		return
 	}
 	if current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} }); err == nil && current.core != nil && keep() {
