@@ -35,7 +35,8 @@ const changedAdvice = `The kit is changed. The old one signs nobody in and makes
   %s	print this, then delete the file
 
 Every other server is now revoked: start each spare and mirror once with --kit, and prepare each standby again.
-Then look through "lifeboat status" and "lifeboat token --list", and revoke any phone or token that you do not know.`
+Then look through "lifeboat status" and "lifeboat token --list", and revoke any phone or token that you do not know.
+The site has a new certificate, at /ca.crt. A browser can be deceived until its old one is removed, so replace it on each.`
 
 const unchangedAdvice = `Nothing was changed: %s is the kit in force already, and every copy of it still works.
 If an earlier run of this command was interrupted, that change is finished. To replace this kit, give --new-kit a new file's name.`

@@ -1,10 +1,10 @@
-# R7: a revoked server can replace a browser's app (open)
+# R7: a revoked server can replace a browser's app (closed as far as a browser allows)
 
 **Found by** a review of the project's records, and since confirmed in Chromium.
 
 **How it shows.** A phone has heard that its first server is revoked, and refuses that server's signed list of files. The server comes back at the address that the app was installed from, with a changed page in its program.
 The phone opens that page at its next start, with no server in reach. Such a page has the origin's databases and their keys, as `web/test/stored.js` shows.
-The first kit makes the same certificates after a change of kit, so it can do the same; that was not played.
+The first kit makes the same certificates after a change of kit, so it can do the same.
 
 **Cause.** There were two ways to an update. The page's checks the roster. The other was the browser's own: it fetches the worker's script, whose `install` kept whatever release was written at its head.
 
@@ -17,10 +17,13 @@ The first kit makes the same certificates after a change of kit, so it can do th
 3. A page cannot pin a certificate, see which one was used, or end the browser's trust in an authority.
 4. A forced reload, and any page of the origin that the worker does not serve, come from the network, and have the same storage.
 
-**What would close it.** Each phone's user must remove the old authority and install a new one. A change of kit could make a new root, and sign it with the old so that nobody is cut off meanwhile.
-That was not built. A key that needs the PIN would not help, since the false page can ask for the PIN. The Android app and `phone app` carry their own screens, and are not affected.
+**The second fix.** So only the end of the browser's trust closes it, and there was no way to end that: every kit had the same authority. Now each kit has its own, for which the one before vouches.
+A browser with the old certificate goes on working. One with only the new refuses every server of an earlier kit. [The design](../later-authorities.md) has the options.
 
-**Tests.** `web/test/falseapp.test.js`: the first part fails without the fix, and the second is expected to fail. So is `TestAChangeOfKitEndsTheOldKitsAuthorityOverBrowsers`.
+**What is left.** A browser that keeps the old certificate. A key that needs the PIN would not help, since the false page can ask for the PIN. The Android app and `phone app` carry their own screens, and are not affected.
+
+**Tests.** `web/test/falseapp.test.js` plays both fixes in Chromium, the second through two changes of kit. Each was seen to fail without its fix. Its part with the old certificate is expected to fail, for good.
+`TestAKitsAuthorityAdmitsTheServersOfLaterKitsAndOfNoEarlierOne` crosses 13 kits, and `TestTheNewKitsCertificateIsGivenOnlyOnceTheChangeIsFinished` runs real servers.
 
 **A wrong guess.** The first run found no hole. The revoked server was only holding back updates while it waited for its phones.
 

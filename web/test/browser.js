@@ -1,6 +1,6 @@
 // Starts real Chromium with a profile of its own that trusts one site's authority, as an enrolled phone does.
 import { execFileSync } from "node:child_process";
-import { existsSync, mkdirSync } from "node:fs";
+import { existsSync, mkdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
 import { patienceMs } from "./site.js";
@@ -62,6 +62,12 @@ export function trust(home, authority) {
   }
   execFileSync("certutil", ["-d", `sql:${folder}`, "-A", "-t", "C,,", "-n", authority, "-i", authority]);
 }
+
+/**
+ * Removes every authority that a profile has installed. A browser that is running must be restarted.
+ * @param {string} home
+ */
+export const distrustAll = (home) => rmSync(join(home, ".pki"), { recursive: true });
 
 /**
  * Saves a picture of a page for someone to look at, if SHOTS names a folder.

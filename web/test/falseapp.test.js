@@ -1,8 +1,10 @@
-// A server that the roster has revoked comes back at the site's address, with a changed app.
+// A revoked server, or one of a replaced kit, comes at the site's address, with a changed app.
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { distrustAll, trust } from "./browser.js";
 import { Phone } from "./phone.js";
 import { binary, eventually, Site } from "./site.js";
 
@@ -63,7 +65,67 @@ test("a revoked server", async (t) => {
     assert.ok(!(await changesTheApp(otherPage)));
   });
 
+  // No app can pass this while the browser trusts that server's certificate. The next test ends that trust.
   await t.test("cannot replace the worker", { todo: "R7" }, async () => {
     assert.ok(!(await changesTheApp(otherPage, otherWorker)));
   });
+});
+
+/**
+ * Changes the kit with the agreement of the site's only phone, and gives the old one.
+ * @param {Site} site
+ * @param {Phone} phone
+ */
+async function changeKit(site, phone) {
+  const old = site.kit;
+  site.kit += "+";
+  const command = spawn(binary, ["kit", "change", "--data", site.data, "--new-kit", site.kit]);
+  process.on("exit", () => command.kill());
+  let said = "";
+  command.stdout.on("data", (text) => (said += text));
+  await eventually(() => assert.match(said, /\n/));
+  await phone.page.evaluate(
+    `import("/app/engine.js").then(({ call }) => call("agreeToKit", "${said.split("\n")[0]}"))`,
+  );
+  await eventually(() => assert.match(said, /The kit is changed/));
+  return old;
+}
+
+test("after each change of kit, a browser that has only the new certificate keeps its app", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
+  t.after(() => phone.close());
+  const untouched = await Phone.blank(site, "untouched");
+  t.after(() => untouched.close());
+  const [own, thiefs] = [site.data, changedProgram(join(site.folder, "program"), [otherPage, otherWorker])];
+
+  for (const wristband of ["P-1", "P-2"]) {
+    const stolen = await changeKit(site, phone);
+    assert.ok((await untouched.page.goto(`${site.url}/console/`))?.ok(), "the first certificate still works");
+    await site.saveAuthority();
+    distrustAll(phone.home);
+    trust(phone.home, site.authority);
+    await phone.restart();
+
+    await site.stop();
+    [site.data, site.binary] = [`${stolen}.server`, thiefs];
+    await site.serve("--kit", stolen);
+    await assert.rejects(
+      phone.page.evaluate("navigator.serviceWorker.ready.then((r) => r.update())"),
+      /fetching the script/,
+    );
+    const tab = await phone.page.context().newPage();
+    await assert.rejects(tab.goto(`${site.url}/console/`), /ERR_CERT_AUTHORITY_INVALID/);
+    await tab.close();
+
+    await site.stop();
+    [site.data, site.binary] = [own, binary];
+    await site.serve();
+    await phone.reload();
+    assert.equal(await phone.page.locator("title#x").count(), 0);
+    await phone.press("Ward");
+    await phone.record("Register", { Wristband: wristband, Name: `Patient ${wristband}` });
+    await eventually(() => assert.ok(site.events().some(({ key }) => key === wristband)));
+  }
 });

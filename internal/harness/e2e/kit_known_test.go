@@ -1,22 +1,11 @@
 package e2e
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 
 	"lifeboat/internal/harness/knownbug"
 )
-
-func TestAChangeOfKitEndsTheOldKitsAuthorityOverBrowsers(t *testing.T) {
-	t.Parallel()
-	site, first := newSite(t)
-	phones := site.enrol(first, "amal", "bea", "chen")
-	write("safe", 1, phones...)
-	old := site.identityOf("first").Authority
-	site.changeKit(first, phones...)
-	knownbug.Expect(t, "R7", !bytes.Equal(site.identityOf("first").Authority, old), "browsers must still trust the old kit's TLS authority")
-}
 
 func TestARevokedPhoneThatStaysOfflineUnlocksNoServer(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/kit"
@@ -35,6 +36,20 @@ func (h *Host) untilNewKit(ctx context.Context) (context.Context, context.Cancel
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(h.restarting, cancel)
 	return ctx, cancel
+}
+
+// AuthorityPEM is the certificate for a browser to install now. While a change of kit is unfinished that is the old kit's,
+// since a server of the old kit may yet replace this one.
+func (h *Host) AuthorityPEM(ctx context.Context) []byte {
+	changes := h.Identity().Cert.Lineage.Changes()
+	if current, _ := h.currentRole(); changes > 0 && current.core != nil {
+		_ = current.core.peek(ctx, func(s *server.Server) { // with no roster to go by, the server's own kit stands
+			if s.Roster().Highest() != 0 {
+				changes = s.Roster().Kit().Changes()
+			}
+		})
+	}
+	return h.folder.Public.AuthorityAfter(changes)
 }
 
 // kitWarnings says what an earlier kit can still do.

@@ -48,9 +48,9 @@ func (a *api) addresses(w http.ResponseWriter, _ *http.Request) error {
 	return reply.JSON(w, http.StatusOK, answer)
 }
 
-func (a *api) authority(w http.ResponseWriter, _ *http.Request) {
+func (a *api) authority(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/x-x509-ca-cert")
-	_, _ = w.Write(a.host.Folder().Public.AuthorityPEM()) // a phone that has gone will ask again
+	_, _ = w.Write(a.host.AuthorityPEM(r.Context())) // a phone that has gone will ask again
 }
 
 // change makes one change to the server. The server's refusal is the caller's mistake.

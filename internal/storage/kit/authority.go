@@ -61,13 +61,22 @@ func (k *Kit) authority(key crypto.Signer) (signer, error) {
 // intermediate signs the certificate with which one server makes its leaves. It repeats the root's name
 // constraints, because Java, among others, does not read those of a root.
 func (s signer) intermediate(name string, key *ecdsa.PrivateKey) (signer, error) {
-	template := caTemplate(name, 0)
-	keyID := sha256.Sum256(pointOf(key.Public()))
+	return s.issue(limitedLike(s.cert, caTemplate(name, 0), key.Public()), key)
+}
+
+// namesake is the template of an authority that has another's name and limits, and any number of others beneath it.
+func namesake(other *x509.Certificate, key crypto.PublicKey) *x509.Certificate {
+	return limitedLike(other, caTemplate(other.Subject.CommonName, -1), key)
+}
+
+// limitedLike completes an authority's template with its key's id, and the name constraints of another.
+func limitedLike(other, template *x509.Certificate, key crypto.PublicKey) *x509.Certificate {
+	keyID := sha256.Sum256(pointOf(key))
 	template.SubjectKeyId = keyID[:20] // pinned too, since a later kit must make the same bytes again
 	template.PermittedDNSDomainsCritical = true
-	template.PermittedDNSDomains = s.cert.PermittedDNSDomains
-	template.PermittedIPRanges = s.cert.PermittedIPRanges
-	return s.issue(template, key)
+	template.PermittedDNSDomains = other.PermittedDNSDomains
+	template.PermittedIPRanges = other.PermittedIPRanges
+	return template
 }
 
 func caTemplate(name string, below int) *x509.Certificate {

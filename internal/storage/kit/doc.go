@@ -23,7 +23,8 @@
 //     SHA-256 `0cbbf17da4d2b7f17bbf8d5831cdcb14171e34a05b00051b3d4454fca74c3e31`.
 //
 // A kit that replaces another has a second array before the checksum: `[site's key, lineage, earlier copy keys, [TLS root's
-// public key, its signature, intermediate's seed, its signature]]`.
+// public key, its signature, intermediate's seed, its signature]]`. From a site's third kit on, `true` follows that, unless
+// 0.7.0 issued the kit. It says that the kit renews the TLS authority.
 //
 // # Keys that follow from the copy key
 //
@@ -31,6 +32,7 @@
 //
 //   - A server's disk key comes from the copy key. Its info is `disk key`.
 //   - A file's key comes from the disk key. Its info is `file ` and its name.
+//   - A renewed TLS authority's key comes from the copy key. Its info is `tls issuer`.
 //   - The dealer's seed comes from the copy key. Its info is `dealer's seed`.
 //   - The unlock secret, which every phone has, comes from the dealer's seed. Its info is `unlock secret`.
 //   - One server's unlock key comes from the unlock secret. Its info is `unlock key ` and its public key.

@@ -2,7 +2,6 @@ package kit
 
 import (
 	"bytes"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -22,13 +21,16 @@ var ErrIdentityDamaged = errors.New("the server's identity is damaged, or from a
 // An Identity is what one server keeps of the kit.
 type Identity struct {
 	Server     trust.Server
-	Authority  []byte   // the site's root certificate, DER
+	Authority  []byte   // the root certificate of the site's first kit, DER
 	Issuer     []byte   // this server's own intermediate certificate, DER, with which it makes leaves
 	IssuerSeed [32]byte // the intermediate's key
 	LeafSeed   [32]byte // the key of every leaf
 	CopyKey    [32]byte // encrypts the site's continuous copies; the same on every server of its kit
 	// EarlierKeys is the copy keys of the kits before its own, the latest first.
 	EarlierKeys [][32]byte `cbor:",omitempty"`
+	// Renewals follow Issuer, the earliest first. The last makes the leaves in its place, and RenewedSeed is its key.
+	Renewals    []Renewal `cbor:",omitempty"`
+	RenewedSeed []byte    `cbor:",omitempty"`
 }
 
 // NewIdentity makes a server of the site.
@@ -77,11 +79,6 @@ func (s signer) certify(id *Identity, named trust.Key) error {
 	id.Authority = s.cert.Raw
 	id.Issuer = issuer.cert.Raw
 	return nil
-}
-
-// AuthorityPEM is the certificate that browsers install.
-func (id *Identity) AuthorityPEM() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: id.Authority})
 }
 
 // Save writes the identity durably, with its secrets unencrypted.

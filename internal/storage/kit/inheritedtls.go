@@ -9,9 +9,10 @@ import (
 	"io"
 )
 
-// A change of kit keeps the site's TLS authority, or every browser would be cut off until someone had installed another.
-// The authority's key may be lost with the first kit, so all later servers share the intermediate of the server that made
-// the first change. A kit has only those parts of the two certificates that cannot be worked out, since it may be retyped.
+// A later kit's servers stay under the first kit's TLS authority, or every browser would be cut off until someone had
+// installed another. The authority's key may be lost with the first kit, so all later servers share the intermediate of
+// the server that made the first change. A kit has only those parts of the two certificates that cannot be worked out,
+// since it may be retyped.
 type inheritedTLS struct {
 	_               struct{} `cbor:",toarray"`
 	RootKey         []byte   // public
@@ -47,7 +48,10 @@ func (k *Kit) inheritTLS(id *Identity) error {
 	}
 	root.key = pastSigner{rootKey, parts.IssuerSignature}
 	id.IssuerSeed = parts.IssuerSeed
-	return root.certify(id, k.Lineage().Voucher(0))
+	if err := root.certify(id, k.Lineage().Voucher(0)); err != nil {
+		return err
+	}
+	return k.renewTLS(id)
 }
 
 // A pastSigner gives one signature that its key once made. Package x509 refuses it for any other certificate.

@@ -33,7 +33,6 @@ const (
 type Leaves struct {
 	id      *Identity
 	root    *x509.Certificate
-	issuer  signer
 	minimal *tls.Certificate
 	hosts   []string
 	now     func() time.Time
@@ -49,12 +48,8 @@ func (id *Identity) Leaves(hosts []string, now func() time.Time) (*Leaves, error
 	if err != nil {
 		return nil, err
 	}
-	issuer, err := x509.ParseCertificate(id.Issuer)
-	if err != nil {
-		return nil, err
-	}
 	minimal, err := MinimalCertificate(id.LeafSeed)
-	return &Leaves{id: id, root: root, issuer: signer{issuer, p256(id.IssuerSeed[:])}, minimal: minimal, hosts: hosts, now: now}, err
+	return &Leaves{id: id, root: root, minimal: minimal, hosts: hosts, now: now}, err
 }
 
 // Covers reports whether browsers that trust the site's authority will accept a host name or address.
@@ -71,11 +66,15 @@ func (l *Leaves) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, e
 		template.NotBefore = l.start()
 		template.NotAfter = template.NotBefore.Add(lifetime)
 	}
-	leaf, err := l.issuer.issue(template, p256(l.id.LeafSeed[:]))
+	issuer, chain, err := l.id.issuer(!l.refusals.refusesRenewals(hello.Conn.RemoteAddr()))
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Certificate{Certificate: [][]byte{leaf.cert.Raw, l.id.Issuer}, PrivateKey: leaf.key, Leaf: leaf.cert}, nil
+	leaf, err := issuer.issue(template, p256(l.id.LeafSeed[:]))
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Certificate{Certificate: slices.Insert(chain, 0, leaf.cert.Raw), PrivateKey: leaf.key, Leaf: leaf.cert}, nil
 }
 
 // acceptsAnyLifetime reports whether the client is Chromium or Firefox. Those limit a leaf's life only under a public

@@ -124,6 +124,9 @@ func readRows(code string) (*Kit, error) {
 // heritageOpening begins every heritage: an array of four, and then a string of 32 bytes.
 const heritageOpening = "\x84\x58\x20"
 
+// renewalMark is CBOR's true. It follows a heritage that has RenewsTLS.
+const renewalMark = "\xf5"
+
 // decodeBody reads a kit, its heritage if it has one, and their checksum. It gives io.ErrUnexpectedEOF if more rows are needed.
 func decodeBody(body []byte) (*Kit, error) {
 	k := new(Kit)
@@ -131,6 +134,9 @@ func decodeBody(body []byte) (*Kit, error) {
 	rest, err := cbor.UnmarshalFirst(body, k)
 	if err == nil && !isSum(rest) && bytes.HasPrefix(rest, []byte(heritageOpening)) {
 		rest, err = cbor.UnmarshalFirst(rest, &k.Heritage)
+		if err == nil && !isSum(rest) {
+			rest, k.Heritage.RenewsTLS = bytes.CutPrefix(rest, []byte(renewalMark))
+		}
 	}
 	switch {
 	case err != nil || len(rest) < sumBytes:

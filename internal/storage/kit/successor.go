@@ -18,6 +18,8 @@ type Heritage struct {
 	Lineage  trust.Lineage
 	CopyKeys [][32]byte // of the earlier kits, the latest first
 	TLS      inheritedTLS
+	// RenewsTLS is set from a site's third kit on, unless 0.7.0 issued it. It follows the heritage in the kit's text.
+	RenewsTLS bool `cbor:"-"`
 }
 
 // A Draft is the seed of a kit to which phones have yet to agree. It opens nothing, and makes no server.
@@ -57,11 +59,13 @@ func (id *Identity) Successor(draft Draft) (*Kit, error) {
 	k.Heritage = &Heritage{Site: id.Server.Site, Lineage: id.Server.Cert.Lineage, CopyKeys: id.EarlierKeys, TLS: inherited}
 	switch own, root := id.Server.Cert.Lineage, k.Root().Key(); {
 	case own != "" && root == own.Kit(id.Server.Site):
+		k.Heritage.RenewsTLS = len(id.Renewals) > 0
 	case slices.Contains(own.Kits(id.Server.Site), root):
 		return nil, errors.New("that is the draft of a kit that has been replaced; begin the change again")
 	case own.Changes() == trust.MostKitChanges:
 		return nil, fmt.Errorf("a site can change its kit only %d times", trust.MostKitChanges)
 	default:
+		k.Heritage.RenewsTLS = own != ""
 		k.Heritage.Lineage = id.Server.Vouch(root)
 		k.Heritage.CopyKeys = slices.Concat([][32]byte{id.CopyKey}, id.EarlierKeys)
 	}

@@ -41,6 +41,9 @@ func (k *Kit) Marshal() []byte {
 	body := must(cbor.Marshal(k))
 	if k.Heritage != nil {
 		body = append(body, must(cbor.Marshal(k.Heritage))...)
+		if k.Heritage.RenewsTLS {
+			body = append(body, renewalMark...)
+		}
 	}
 	body = append(body, checksum(body)...)
 	body = append(body, make([]byte, (rowBytes-len(body)%rowBytes)%rowBytes)...)

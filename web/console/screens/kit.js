@@ -128,6 +128,7 @@ function finishForm(place, original) {
       "Lock the new kit's copies away in different places, far from the server.",
       "Start each spare and mirror once with the new kit, and prepare each standby again.",
       "Revoke any phone or token that you do not know.",
+      "On each phone that uses a browser, and on this computer, remove the site's certificate and install the new one from /ca.crt. Until then, a stolen kit or server can deceive that browser.",
       "When the USB copy is current, delete the stick's older folders.",
     ].map((step) => h("li", {}, step));
     fill(place, card("The kit is changed", h("ol", {}, next)));
