@@ -15,7 +15,7 @@ The wait for other shifts is a `Dealing` on the roster. The options that lost we
 | Loosen a lock whenever the roster lacks the server's kit | One revoked phone that came first would loosen it. It takes three phones that hold the earlier secret. |
 | A standby locks at once | In an upgrade no phone could unlock it. |
 
-**What is left.** None of these was attempted.
+**What was left.** Both have since been taken up, in [R16](bugs/R16-one-phone-opens-a-server.md) and [R7](bugs/R7-false-web-app.md).
 
 - A revoked phone that is kept offline still opens a stolen server until the kit is changed. A secret for each revocation would start the wait for other shifts, and a trip to the standby, each time.
 - A false web app. A worker that checks updates against the roster would not be enough: a browser replaces the worker's own script from whoever has a certificate for the address, and the old worker cannot prevent that.

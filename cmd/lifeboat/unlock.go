@@ -68,7 +68,7 @@ func keySource(cmd *cobra.Command, dir string) folder.KeySource {
 	return func(server trust.Server) (unlock.Key, error) {
 		k, err := givenKit(cmd)
 		if err != nil {
-			return unlock.Key{}, err
+			return nil, err
 		}
 		if k != nil {
 			return folder.KeyFromKit(k)(server)

@@ -42,11 +42,13 @@ type Standby struct {
 	Tried time.Time    `json:"tried,omitzero"`
 	// Lock is who could open its disk when it was last tried.
 	Lock unlock.Lock `json:"-"`
+	// Bars is the checksum of the phones that it was locked against then.
+	Bars uint32 `json:"-"`
 }
 
 // MeetStandby is the change that puts a standby on the roster, so that phones learn its address. If it was reached there, that is
 // noted too. Otherwise this is only its introduction, which could be an old one played again, and changes nothing that is known.
-func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, lock unlock.Lock, reached bool) *roster.Change {
+func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, lock unlock.Lock, barred unlock.Barred, reached bool) *roster.Change {
 	if d.history.Roster.ServerRevoked(key) {
 		return nil
 	}
@@ -57,19 +59,19 @@ func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, lock unlock.
 	for _, known := range d.history.Roster.Standbys() {
 		// A try from before this term says nothing to a server that has just taken over, and is waiting for one.
 		lately := (time.Duration(met.Tried-known.Tried)*time.Second).Abs() < noteTryEvery && known.Tried >= min(met.Tried, d.history.Roster.Opened())
-		same := known.Key == key && known.URL == url && known.Protocol == protocol && known.Lock == lock && lately
+		same := known.Key == key && known.URL == url && known.Protocol == protocol && known.Lock == lock && known.Bars == barred.Checksum() && lately
 		if same || !reached && (known.Key == key || known.URL == url) {
 			return nil
 		}
 	}
-	return &roster.Change{Standby: &met, StandbyLock: lock}
+	return &roster.Change{Standby: &met, StandbyLock: lock, StandbyBars: barred.Checksum()}
 }
 
 // Standbys lists the site's standbys.
 func (d *Desk) Standbys(witnesses func() admission.Witnesses) []Standby {
 	list := []Standby{}
 	for _, known := range d.history.Roster.Standbys() {
-		standby := Standby{Key: hex.EncodeToString(known.Key[:]), URL: known.URL, Lock: known.Lock, State: d.standbyState(known, witnesses)}
+		standby := Standby{Key: hex.EncodeToString(known.Key[:]), URL: known.URL, Lock: known.Lock, Bars: known.Bars, State: d.standbyState(known, witnesses)}
 		if known.Tried != 0 {
 			standby.Tried = time.Unix(known.Tried, 0).UTC()
 		}

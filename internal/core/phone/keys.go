@@ -10,7 +10,10 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-const keysKey = "pkeys"
+const (
+	keysKey         = "pkeys"
+	groupSecretsKey = "pkeys-groups"
+)
 
 var errNoKeys = errors.New("that server is locked, and this phone has not been given the means to unlock it; it needs another phone, or the kit")
 
@@ -23,15 +26,20 @@ func KeysOf(st store.Store) *unlock.PhoneKeys {
 	if pack.Load(st, keysKey, keys) != nil {
 		return nil // the next server gives them again
 	}
+	_ = pack.Load(st, groupSecretsKey, &keys.Groups) // likewise
 	return keys
 }
 
-func (p *Phone) onKeys(m *wire.Keys) { p.store.Put(keysKey, pack.Record(m.Keys)) }
+func (p *Phone) onKeys(m *wire.Keys) {
+	p.store.Put(keysKey, pack.Record(m.Keys))
+	p.store.Put(groupSecretsKey, pack.Record(m.Groups))
+}
 
 // forgetUnlockSecret leaves a phone that is erasing itself unable to open a server's disk. It keeps its rescue keys, which
 // lock whatever it must still hold.
 func (p *Phone) forgetUnlockSecret() {
 	if keys := p.Keys(); keys != nil && keys.Secret != (unlock.Secret{}) {
+		p.store.Delete(groupSecretsKey)
 		p.store.Delete(keysKey) // so that a store which shreds what is deleted does that
 		p.store.Put(keysKey, pack.Record(unlock.PhoneKeys{Rescue: keys.Rescue}))
 	}
@@ -43,7 +51,7 @@ func (p *Phone) onAskKey(m *wire.AskKey) error {
 	if keys == nil || keys.Secret == (unlock.Secret{}) {
 		return errNoKeys
 	}
-	answer, err := keys.Secret.Answer(m.Request, p.id.Site, p.refuses, p.cfg.Random)
+	answer, err := keys.Secrets().Answer(m.Request, p.id.Site, p.refuses, p.cfg.Random)
 	switch {
 	case errors.Is(err, unlock.ErrRevoked):
 		return errServerRevoked

@@ -52,12 +52,9 @@ func (s *Server) directoryKeys() directory.Keys {
 }
 
 // directoryKey is that of the kit in force, since a replacement is made with that one while a change of kit is unfinished.
-func (s *Server) directoryKey() directory.Key { return ofKitInForce(s, s.directoryKeys()) }
-
-// ofKitInForce picks from a list that begins with the server's own kit, and goes back from that.
-func ofKitInForce[T any](s *Server, byKit []T) T {
-	ahead := s.cfg.Identity.Cert.Lineage.Changes() - s.roster.Kit().Changes()
-	return byKit[min(max(ahead, 0), len(byKit)-1)]
+func (s *Server) directoryKey() directory.Key {
+	keys := s.directoryKeys()
+	return keys[min(s.kitsAhead(), len(keys)-1)]
 }
 
 // A directoryAsk is what an AskDirectory is for. One of each can be under way.

@@ -23,8 +23,11 @@ const (
 // dealer makes the keys of the kit in force, which alone are given out or encrypted with. A server's own kit is a later one
 // while its change is unfinished, and while the roster lacks that change and so any revocation before it.
 // It is nil on a server that deals no keys.
-func (s *Server) dealer() *unlock.Dealer {
-	return s.cfg.Dealer.Back(s.cfg.Identity.Cert.Lineage.Changes() - s.roster.Kit().Changes())
+func (s *Server) dealer() *unlock.Dealer { return s.cfg.Dealer.Back(s.kitsAhead()) }
+
+// kitsAhead is how many changes lead from the kit in force to this server's own.
+func (s *Server) kitsAhead() int {
+	return max(0, s.cfg.Identity.Cert.Lineage.Changes()-s.roster.Kit().Changes())
 }
 
 // dealKeys gives a phone that is about to be welcomed its keys, unless it has them.
@@ -37,10 +40,11 @@ func (s *Server) dealKeys(c *session) {
 		s.store.Put(dealtKey(c.Client.Member.Phone), pack.Record(kit))
 	}
 	if keys := c.Dealer.KeysOf(c.Client.Member.Phone); keys.Fingerprint() != s.members.gate.Proof(c).Keys {
-		if s.members.gate.Proof(c).Join == nil && c.Dealer == s.cfg.Dealer {
+		if s.members.gate.Proof(c).Join == nil && c.Dealer == s.cfg.Dealer && !s.lacksOnlyGroups(c, c.Dealer) {
 			s.noteLateDeal()
 		}
-		s.send(c, &wire.Keys{Keys: *keys})
+		s.noteGroupsDealt(c)
+		s.send(c, &wire.Keys{Keys: *keys, Groups: keys.Groups})
 	}
 }
 
@@ -70,6 +74,7 @@ func (s *Server) tendKeys() {
 			s.drop(c)
 		}
 	}
+	s.barRevoked()
 	known, now := s.roster.Dealing(), s.dealing()
 	if now.Time != 0 && (now.Kit != known.Kit || now.Over != known.Over || now.Time-known.Time > noteDealEvery.Milliseconds()) {
 		_ = s.announce(roster.Change{Dealing: new(now)}) // it fails only if no term is open, and is tried again

@@ -91,18 +91,19 @@ type Output struct {
 
 // A Server is one run of a server on one store.
 type Server struct {
-	cfg       Config
-	store     store.Store
-	fileCache store.FileCache
-	clock     *sitetime.Clock
-	now       *clock.Now // the clock's latest reading
-	out       Output
-	damage    repair.Log
-	began     time.Duration // when the server was opened
-	jobsOut   int           // how many jobs the host has not finished
-	epoch     int           // counts reloads; a job from an earlier one is dropped
-	lateDeal  int64         // as stored under lateDealKey, in Unix milliseconds
-	caller    string        // whose request is being run; see OnBehalfOf
+	cfg         Config
+	store       store.Store
+	fileCache   store.FileCache
+	clock       *sitetime.Clock
+	now         *clock.Now // the clock's latest reading
+	out         Output
+	damage      repair.Log
+	began       time.Duration // when the server was opened
+	jobsOut     int           // how many jobs the host has not finished
+	epoch       int           // counts reloads; a job from an earlier one is dropped
+	groupsDealt bool          // a phone of 0.7.0 has been given its groups' secrets, and the roster is yet to say so
+	lateDeal    int64         // as stored under lateDealKey, in Unix milliseconds
+	caller      string        // whose request is being run; see OnBehalfOf
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
 	watcher     func(Standing, func() int) // see WatchStanding

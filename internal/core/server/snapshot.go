@@ -14,8 +14,8 @@ func (s *Server) Snapshot() *Snapshot {
 	snapshot.Taken = s.Time()
 	snapshot.GuideBy(s.guide(), s.directory.trove.Names())
 	snapshot.SignAs(s.cfg.Identity)
-	if dealers := s.cfg.Dealer.WithEarlier(); len(dealers) > 0 {
-		snapshot.KeepNoteKeys(s.roster.NoteKeys(), ofKitInForce(s, dealers))
+	if dealer := s.dealer(); dealer != nil {
+		snapshot.KeepNoteKeys(s.roster.NoteKeys(), dealer)
 	}
 	return snapshot
 }

@@ -28,10 +28,10 @@ const (
 )
 
 // MeetStandby puts a standby on the roster, so that phones learn its address, and notes whether it was reached there.
-func (s *Server) MeetStandby(cert trust.Cert, url string, protocol int, lock unlock.Lock, reached bool) {
+func (s *Server) MeetStandby(cert trust.Cert, url string, protocol int, lock unlock.Lock, barred unlock.Barred, reached bool) {
 	if s.terms.Open() != 0 && !slices.Contains(s.cfg.Addresses, url) {
 		s.noteServer(cert)
-		_ = s.act(s.members.desk.MeetStandby(cert.Key, url, protocol, lock, reached), nil) // the term is open, so it cannot fail
+		_ = s.act(s.members.desk.MeetStandby(cert.Key, url, protocol, lock, barred, reached), nil) // the term is open, so it cannot fail
 	}
 }
 

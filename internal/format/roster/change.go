@@ -40,6 +40,10 @@ type Change struct {
 	KitChange *KitChange `cbor:"213,keyasint,omitempty"`
 	// Dealing says how far the phones have come in getting a kit's keys.
 	Dealing *Dealing `cbor:"215,keyasint,omitempty"`
+	// GroupsDealt is about when a phone of 0.7.0 was last given its groups' secrets, in Unix milliseconds.
+	GroupsDealt int64 `cbor:"226,keyasint,omitempty"`
+	// BarRevoked says that no more such phones are waited for, so disks are locked against revoked ones from now on.
+	BarRevoked bool `cbor:"227,keyasint,omitempty"`
 	// Former gives the first wards of another site's phones, whose events have been imported.
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// FormerCopied names those of another site's phones that were on more than one device.
@@ -89,6 +93,8 @@ type Change struct {
 	Follows *Link `cbor:"30,keyasint,omitempty"`
 	// StandbyLock goes with a Standby: who can open its disk. Releases up to 0.7.0 did not say, so theirs count as open.
 	StandbyLock unlock.Lock `cbor:"216,keyasint,omitempty"`
+	// StandbyBars goes with a Standby: the checksum of the phones that its disk is locked against.
+	StandbyBars uint32 `cbor:"228,keyasint,omitempty"`
 	// Certified goes with the Sighting of a server of a later kit than the site's first, and proves that kit.
 	Certified *trust.Cert `cbor:"217,keyasint,omitempty"`
 	// MarksUnlinked goes with an Opening: what is imported in the term without its link has event.Unlinked. Releases up to

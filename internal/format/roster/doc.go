@@ -48,6 +48,8 @@
 //   - Key 24, the site began with fewer than three phones: true.
 //   - Key 26, phone retiring: the phone.
 //   - Key 27, standby: `[key, URL, protocol, when it was last reached]`.
+//   - Key 226: when a phone of 0.7.0 was last given its groups' secrets, in Unix milliseconds.
+//   - Key 227: true once disks are to be locked against revoked phones.
 //   - Key 37, sighting of a spare, mirror or standby: `[key, when it was first seen]`.
 //   - Key 50, closing: every phone retires: `[the positions whose bodies are in the checked archive]`.
 //   - Key 61, the phones that an import brought, and their wards: `[[phone, ward], …]`.
@@ -94,6 +96,7 @@
 //     Without it the record's own term is too, and all earlier terms if key 33 is absent.
 //   - Key 71, beside the end of a retirement: the latest boots of the device that erased itself.
 //   - Key 140, beside a phone's revocation: the ranges of ids that it was known to have written.
+//   - Key 228, beside a standby: the CRC-32 of the list of phones that its disk is locked against.
 //   - Key 243, beside an enrolment: the phone's role.
 //   - Key 110, beside an opening: true if imports in the term mark a lost link, so that a first event with no `after` is its
 //     disk's first.

@@ -17,10 +17,12 @@ type Standby struct {
 	Tried    int64 // when a server last reached it at that address, in Unix seconds; zero if none has
 	// Lock is its record's StandbyLock.
 	Lock unlock.Lock `cbor:"-"`
+	// Bars is its record's StandbyBars.
+	Bars uint32 `cbor:"-"`
 }
 
-func (r *Roster) noteStandby(s Standby, lock unlock.Lock) {
-	s.Lock = lock
+func (r *Roster) noteStandby(s Standby, lock unlock.Lock, bars uint32) {
+	s.Lock, s.Bars = lock, bars
 	r.standbys = slices.DeleteFunc(r.standbys, func(old Standby) bool { return old.Key == s.Key || old.URL == s.URL })
 	r.standbys = append(r.standbys, s)
 }

@@ -27,6 +27,9 @@ type state struct {
 	servers         []Sighting
 	certified       []trust.Cert // as sightings gave them, and not yet checked
 	dealing         Dealing
+	groupsDealt     int64
+	barsRevoked     bool
+	unerased        []event.PhoneID // revoked for good, and not by retiring
 	settings        map[string]string
 	carers          map[string]Carer  // by CarerKey
 	everCarers      map[string]string // the names of those, and of the removed
@@ -177,7 +180,11 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.writtenOff = r.writtenOff.Minus(c.Found)
 		r.givenUp = r.givenUp.Minus(c.Found)
 	case c.Standby != nil:
-		r.noteStandby(*c.Standby, c.StandbyLock)
+		r.noteStandby(*c.Standby, c.StandbyLock, c.StandbyBars)
+	case c.GroupsDealt != 0:
+		r.groupsDealt = c.GroupsDealt
+	case c.BarRevoked:
+		r.barsRevoked = true
 	case c.Dealing != nil:
 		r.noteDealing(*c.Dealing)
 	case c.Set != nil:
@@ -216,6 +223,9 @@ func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
 			m.ErasedBoots = c.ErasedBoots
 			changed = true
 		}
+	}
+	if changed && !held && !c.Erased {
+		r.unerased = append(r.unerased, c.Revoke)
 	}
 	return changed
 }

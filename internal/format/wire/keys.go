@@ -5,8 +5,9 @@ import "lifeboat/internal/model/unlock"
 // Keys goes just before a Welcome, to a phone whose Proof shows that it lacks them. So they are on the phone's disk by
 // the time that its Report arrives.
 type Keys struct {
-	_    struct{} `cbor:",toarray"`
-	Keys unlock.PhoneKeys
+	_      struct{} `cbor:",toarray"`
+	Keys   unlock.PhoneKeys
+	Groups unlock.Secrets // those of Keys
 }
 
 // UnlocksSince is the first protocol that has AskKey and GiveKey. No later one may change them, or a server that has been

@@ -239,7 +239,7 @@ func TestAChangeOfKitOutlivesItsServerAtEachStep(t *testing.T) {
 
 func TestASpareAStandbyAndTheStickTakeUpANewKit(t *testing.T) {
 	t.Parallel()
-	l := newLootedSite(t)
+	l := newLootedSite(t, newlyFounded)
 	standby := l.first.standbys()[0].URL
 	l.changeKit(l.first, l.phones[:2]...)
 	eventually(t, "the spare knows that it is revoked", func() bool { return l.spare.statusField("role.revoked").Bool() })

@@ -32,7 +32,8 @@ type looted struct {
 	phones       []*phone
 }
 
-func newLootedSite(t *testing.T) looted {
+func newLootedSite(t *testing.T, past past) looted {
+	past.begin(t)
 	site, first := newSite(t)
 	first.stop()
 	check(t, os.Mkdir(site.path("stick"), 0o700))
@@ -46,7 +47,29 @@ func newLootedSite(t *testing.T) looted {
 	l.spare.awaitCopy(1)
 	l.spare.awaitKeyOnDisk(false)
 	site.prepareStandby("standby")
+	if past != newlyFounded {
+		l.goThrough(past)
+	}
 	return l
+}
+
+// goThrough follows the guide to an upgrade, or to a change of kit.
+func (l *looted) goThrough(past past) {
+	l.spare.stop()
+	l.first = past.end(l.site, l.first, l.phones, "--copy", l.path("stick"))
+	l.first.awaitStick("current", 1)
+	spare := []string{"--peer", l.first.url}
+	if past == kitChanged {
+		spare = append(spare, "--kit", l.kit)
+		l.prepareStandby("standby")
+	} else {
+		standby := l.switchOn("standby")
+		standby.awaitLog("This standby is ready")
+		standby.stop()
+	}
+	l.spare = l.serve("spare", l.spare.address(), spare...)
+	l.spare.awaitCopy(1)
+	l.spare.awaitOldKitShutOut()
 }
 
 func (p *phone) writeSecret() {
@@ -87,7 +110,7 @@ func (s *site) breakOpen(name string) {
 func (s *site) keysOf(name string) [][]byte {
 	id := s.identityOf(name)
 	disk, directory, unlock := id.DiskKey(), id.DirectoryKey(), id.UnlockKey()
-	return [][]byte{id.CopyKey[:], id.Server.Secret[:32], id.HandoverKey().Bytes(), disk[:], directory[:], unlock[:]}
+	return [][]byte{id.CopyKey[:], id.Server.Secret[:32], id.HandoverKey().Bytes(), disk[:], directory[:], unlock.OfGroup(0), unlock.OfGroup(32)}
 }
 
 // readsNote reports whether a command prints the note.
@@ -117,8 +140,8 @@ func (s *site) keyFromPhone(phone string) folder.KeySource {
 	st, err := folder.ReadStore(s.path(phone), nil)
 	check(s.t, err)
 	defer st.Close()
-	secret := engine.KeysOf(st).Secret
-	return func(id trust.Server) (unlock.Key, error) { return secret.KeyOf(id.Cert.Key), nil }
+	secrets := engine.KeysOf(st).Secrets()
+	return func(id trust.Server) (unlock.Key, error) { return secrets.KeyOf(id.Cert.Key), nil }
 }
 
 // openWithPhone opens a stopped server's folder with the secret in a phone's.

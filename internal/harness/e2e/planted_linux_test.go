@@ -30,7 +30,7 @@ import (
 // have open, since one that has been removed is still on the disk. It cannot see a secret that is only compressed.
 func TestNoCommandLeavesASecretInAFile(t *testing.T) {
 	t.Parallel()
-	l := newLootedSite(t)
+	l := newLootedSite(t, newlyFounded)
 	l.first.awaitKeyOnDisk(false)
 	check(t, os.Mkdir(l.path("tmp"), 0o700))
 	search := searchAllTheWhile(t, l.root)

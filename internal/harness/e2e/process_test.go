@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -58,10 +59,21 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
+// otherPrograms has the tests that are running an earlier release for now, each with its path.
+var otherPrograms sync.Map
+
+func programOf(t *testing.T) string {
+	other, _ := otherPrograms.Load(t)
+	path, _ := other.(string)
+	return cmp.Or(path, binary)
+}
+
 // try runs a command to its end.
-func try(args ...string) (stdout, stderr string, err error) {
+func try(args ...string) (stdout, stderr string, err error) { return tryProgram(binary, args...) }
+
+func tryProgram(path string, args ...string) (stdout, stderr string, err error) {
 	var out, log bytes.Buffer
-	cmd := exec.Command(binary, args...)
+	cmd := exec.Command(path, args...)
 	cmd.Stdout, cmd.Stderr = &out, &log
 	if err := cmd.Start(); err != nil {
 		return "", "", err
@@ -74,7 +86,7 @@ func try(args ...string) (stdout, stderr string, err error) {
 // run runs a command that must succeed, and returns its standard output.
 func run(t *testing.T, args ...string) string {
 	t.Helper()
-	stdout, stderr, err := try(args...)
+	stdout, stderr, err := tryProgram(programOf(t), args...)
 	if err != nil {
 		t.Fatalf("%q: %v\n%s", args, err, stderr)
 	}
@@ -119,7 +131,7 @@ type process struct {
 }
 
 func start(t *testing.T, args ...string) *process {
-	return launch(t, exec.Command(binary, args...))
+	return launch(t, exec.Command(programOf(t), args...))
 }
 
 func launch(t *testing.T, cmd *exec.Cmd) *process {

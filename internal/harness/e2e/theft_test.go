@@ -12,28 +12,30 @@ import (
 	"lifeboat/internal/storage/kit"
 )
 
-// TestEachTheft plays each row of the table in docs/guide/thefts.md but that of several phones.
-// One note is written before the theft, and one after the
-// operator's answer. The thief looks for them in the bytes that he has, and with every command that could read those.
+// TestEachTheft plays each row of the table in docs/guide/thefts.md but that of several phones, after each past.
+// One note is written before the theft, and one after the operator's answer. The thief looks for them in the bytes that he
+// has, and with every command that could read those.
 func TestEachTheft(t *testing.T) {
 	t.Parallel()
-	for stolen, play := range map[string]func(*testing.T){
-		"the server":           func(t *testing.T) { stealServer(t, "first") },
-		"a spare":              func(t *testing.T) { stealServer(t, "spare") },
-		"a standby":            func(t *testing.T) { stealServer(t, "standby") },
+	for stolen, play := range map[string]func(*testing.T, past){
+		"the server":           func(t *testing.T, past past) { stealServer(t, past, "first") },
+		"a spare":              func(t *testing.T, past past) { stealServer(t, past, "spare") },
+		"a standby":            func(t *testing.T, past past) { stealServer(t, past, "standby") },
 		"the stick":            stealStick,
 		"the kit":              stealKit,
 		"a hub":                stealHub,
-		"a carer's phone":      func(t *testing.T) { stealPhone(t, "carer") },
-		"a reader's phone":     func(t *testing.T) { stealPhone(t, "reader") },
-		"a holder's phone":     func(t *testing.T) { stealPhone(t, "holder") },
+		"a carer's phone":      func(t *testing.T, past past) { stealPhone(t, past, "carer") },
+		"a reader's phone":     func(t *testing.T, past past) { stealPhone(t, past, "reader") },
+		"a holder's phone":     func(t *testing.T, past past) { stealPhone(t, past, "holder") },
 		"a rescue file":        stealRescueFile,
 		"a server and a phone": stealServerAndPhone,
 	} {
-		t.Run(stolen, func(t *testing.T) {
-			t.Parallel()
-			play(t)
-		})
+		for _, past := range []past{newlyFounded, upgraded, kitChanged} {
+			t.Run(stolen+" "+string(past), func(t *testing.T) {
+				t.Parallel()
+				play(t, past)
+			})
+		}
 	}
 }
 
@@ -53,8 +55,8 @@ func readsOnlyTheEarlierNote(t *testing.T, args ...string) {
 	}
 }
 
-func stealServer(t *testing.T, stolen string) {
-	l := newLootedSite(t)
+func stealServer(t *testing.T, past past, stolen string) {
+	l := newLootedSite(t, past)
 	l.spare.kill()
 	l.first.kill()
 	secret := l.identityOf(stolen).Dealer().Secret
@@ -85,8 +87,8 @@ func stealServer(t *testing.T, stolen string) {
 	back.staysLocked()
 }
 
-func stealStick(t *testing.T) {
-	l := newLootedSite(t)
+func stealStick(t *testing.T, past past) {
+	l := newLootedSite(t, past)
 	stopAll(l.phones)
 	l.spare.kill()
 	l.first.kill()
@@ -102,8 +104,8 @@ func stealStick(t *testing.T) {
 	eventually(t, "the kit opens the stick", func() bool { return readsNote("export", "--partial", "--data", withStick.dir) })
 }
 
-func stealKit(t *testing.T) {
-	l := newLootedSite(t)
+func stealKit(t *testing.T, past past) {
+	l := newLootedSite(t, past)
 	l.spare.kill()
 	signedIn := l.first.signIn(l.kit)
 	his := l.blank("his", anyPort, "--peer", l.first.url, "--mirror")
@@ -133,13 +135,16 @@ func stealKit(t *testing.T) {
 	readsOnlyTheEarlierNote(t, "export", "--partial", "--data", withStick.dir)
 }
 
-func stealPhone(t *testing.T, role string) {
+func stealPhone(t *testing.T, past past, role string) {
+	past.begin(t)
 	site, first := newSite(t)
 	phones := site.enrol(first, secretCarer, "chen")
 	stolen := site.enrolAs(first, role, "bea")[0]
 	phones[0].writeSecret()
 	awaitAll("safe", phones[0]) // and so on the stolen phone
-	site.enrol(first, "dara", "eli")
+	phones = append(append(phones, stolen), site.enrol(first, "dara", "eli")...)
+	first = past.end(site, first, phones)
+	stolen = phones[2]
 	write(map[string]string{"carer": "stamped", "reader": "refused", "holder": "refused"}[role], 1, stolen)
 	stolen.stop()
 	site.copyFolder("bea", "kept-offline")
@@ -151,6 +156,7 @@ func stealPhone(t *testing.T, role string) {
 		t.Fatalf("the phone should have the note, and give it without the kit unless it is a holder's; it gives it: %v", gives("bea"))
 	}
 
+	site.backUp("first", "backup")
 	run(t, "revoke", "phone", "--data", first.dir, "bea")
 	site.runPhone("bea")
 	phones[0].writeLaterNote()
@@ -162,14 +168,15 @@ func stealPhone(t *testing.T, role string) {
 		t.Error("a revocation cannot reach a phone that stays away")
 	}
 
-	first.awaitKeyOnDisk(false)
+	first.awaitBarred(1)
 	first.kill()
-	check(t, site.openWithPhone("first", "kept-offline"))
-	eventually(t, "the erased phone opens no server", func() bool { return errors.Is(site.openWithPhone("first", "bea"), kit.ErrWrongKey) })
+	site.opensNothing("kept-offline", "first")
+	check(t, site.openWithPhone("backup", "kept-offline"))
+	eventually(t, "the erased phone opens no backup", func() bool { return errors.Is(site.openWithPhone("backup", "bea"), kit.ErrWrongKey) })
 }
 
-func stealServerAndPhone(t *testing.T) {
-	l := newLootedSite(t)
+func stealServerAndPhone(t *testing.T, past past) {
+	l := newLootedSite(t, past)
 	l.phones[4].stop()
 	l.spare.kill()
 	l.first.kill()
@@ -192,13 +199,13 @@ func stealServerAndPhone(t *testing.T) {
 
 	replacement.awaitOldKitShutOut()
 	replacement.kill()
-	if err := l.openWithPhone("replacement", "eli"); !errors.Is(err, kit.ErrWrongKey) {
-		t.Errorf("opening the next server with the same phone gave %v", err)
-	}
+	l.opensNothing("eli", "replacement")
 }
 
-func stealHub(t *testing.T) {
+func stealHub(t *testing.T, past past) {
+	past.begin(t)
 	site, first, phones := team(t, secretCarer, "bea", "chen")
+	first = past.end(site, first, phones)
 	first.kill()
 	phones[0].writeSecret()
 	eventually(t, "the note is copied", func() bool { return phones[0].told("copied")[phones[0].lines].ID != "" })
@@ -217,8 +224,8 @@ func stealHub(t *testing.T) {
 	eventually(t, "the revoked hub has erased the note", func() bool { return !readsNote("phone", "export", "--partial", site.path("bea")) })
 }
 
-func stealRescueFile(t *testing.T) {
-	l := newLootedSite(t)
+func stealRescueFile(t *testing.T, past past) {
+	l := newLootedSite(t, past)
 	write("safe", 1, l.phones...)
 	stopAll(l.phones)
 	bea, chen, dara := l.rescueFile("bea"), l.rescueFile("chen"), l.rescueFile("dara")

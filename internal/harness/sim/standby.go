@@ -20,7 +20,7 @@ func (m *machine) prepareStandby(line) {
 	m.format(m.world.kits.inUse)
 	m.standbyDisk = m.disk
 	m.world.asOperator(func(chief *leader) error {
-		chief.core.MeetStandby(m.id.Cert, "https://"+m.name, wire.Version, unlock.OwnKit, true)
+		chief.core.MeetStandby(m.id.Cert, "https://"+m.name, wire.Version, unlock.OwnKit, nil, true)
 		return nil
 	})
 }

@@ -15,7 +15,7 @@ import (
 // Path is where a server answers its peers.
 const Path = "/peer"
 
-const maxClaimSize = 8 << 10
+const maxClaimSize = 32 << 10
 
 // A Claim is what a server says of itself.
 type Claim struct {
@@ -52,6 +52,8 @@ type Standing struct {
 	Standby bool `json:"standby,omitempty"`
 	// Lock is who can open its disk. Phones that can open a leader's can open that of any server of its kit.
 	Lock unlock.Lock `json:"lock,omitempty"`
+	// Barred is the phones that cannot. Only a standby and its leader tell each other, since other servers have the roster.
+	Barred unlock.Barred `json:"barred,omitempty"`
 	// Verdict is a leader's word to a standby that has asked, on whether the site can rely on it, or to any server that is revoked.
 	Verdict string `json:"verdict,omitempty"`
 }

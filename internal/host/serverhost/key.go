@@ -41,22 +41,30 @@ func (h *Host) mindKey(ctx context.Context) {
 // reviewKey locks the disk as tightly as the phones allow. A leader judges that, and any other server goes by its leader.
 // A lock is loosened only where a restart would otherwise need a person with the kit.
 func (h *Host) reviewKey(ctx context.Context) error {
-	wanted := h.folder.Lock()
+	lock, barred := h.folder.LockAndBarred()
+	wanted := lock
+	var toBar unlock.Barred
 	switch current, _ := h.currentRole(); {
 	case current.core != nil:
 		_ = current.core.peek(ctx, func(s *server.Server) { // if the lead has just ended, nothing is known and nothing changes
-			wanted = h.nextLock(s.DiskLock(), s.Roster())
+			wanted, toBar = h.nextLock(s.DiskLock(), s.Roster()), s.Roster().Barred()
 		})
 	case current.mirror != nil:
 		allowed := h.leadersLock()
-		current.withRoster(func(known *roster.Roster) { wanted = h.nextLock(allowed, known) })
+		current.withRoster(func(known *roster.Roster) { wanted, toBar = h.nextLock(allowed, known), known.Barred() })
 	case h.waiting.Load():
 		wanted = max(wanted, h.leadersLock())
+		if leader, _ := h.leaderSince(fresh); leader.Kit == h.Identity().Cert.Lineage {
+			toBar = leader.Barred
+		}
 	}
-	if wanted == h.folder.Lock() {
+	if len(toBar) == 0 { // the roster may be yet to come
+		toBar = barred
+	}
+	if wanted == lock && (lock == unlock.Open || slices.Equal(toBar, barred)) {
 		return nil
 	}
-	return h.folder.SetLock(wanted)
+	return h.folder.SetLock(wanted, toBar...)
 }
 
 // nextLock is the lock that the disk should have, given the tightest that the phones are known to allow.
@@ -80,8 +88,13 @@ func (h *Host) leadersLock() unlock.Lock {
 }
 
 // standbyLockWarning is empty unless a standby was put away before its disk could be fully locked.
-func standbyLockWarning(standby server.Standby, leaders unlock.Lock) string {
-	if standby.Lock == unlock.OwnKit || standby.State == server.StandbyUsed || standby.State == server.StandbyRevoked {
+func standbyLockWarning(standby server.Standby, leaders unlock.Lock, barred unlock.Barred) string {
+	switch {
+	case standby.State == server.StandbyUsed || standby.State == server.StandbyRevoked:
+		return ""
+	case standby.Lock == unlock.OwnKit && len(barred) > 0 && standby.Bars != barred.Checksum():
+		return fmt.Sprintf("A revoked phone can still unlock the standby at %s, and so this server's records. Switch it on for a minute now.", standby.URL)
+	case standby.Lock == unlock.OwnKit:
 		return ""
 	}
 	danger, when := "may have its key on its disk", "now"
@@ -92,6 +105,14 @@ func standbyLockWarning(standby server.Standby, leaders unlock.Lock) string {
 		when = "once this server's own disk is fully locked"
 	}
 	return fmt.Sprintf("The standby at %s %s, and that key opens this server's records. Switch it on for a minute %s.", standby.URL, danger, when)
+}
+
+// unbarredWarning is empty unless an upgrade keeps the disk from being locked against a revoked phone.
+func unbarredWarning(known *roster.Roster) string {
+	if !known.HasPhonesToBar() || known.GroupsDealt() == 0 {
+		return ""
+	}
+	return "A revoked phone can still unlock this server. That ends once every phone has been upgraded, or a day has passed in which no further phone has."
 }
 
 // hasNoPhones reports whether a roster shows that every phone has gone, or is going. An empty one shows nothing.
@@ -118,5 +139,5 @@ func (h *Host) giveKey(ctx context.Context, request unlock.Request) (answer []by
 	}
 	own := h.Identity().Cert.Lineage
 	dealer := h.dealer.Back(own.Changes() - own.Shared(request.Cert.Lineage))
-	return dealer.Secret.Answer(request, h.Identity().Site, func(trust.Cert) bool { return revoked }, rand.Reader)
+	return dealer.Secrets().Answer(request, h.Identity().Site, func(trust.Cert) bool { return revoked }, rand.Reader)
 }

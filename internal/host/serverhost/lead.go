@@ -89,7 +89,7 @@ func (h *Host) shareAddresses(s *server.Server) {
 	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
 		if seen.Standby {
 			if seen.URL == seen.Address {
-				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, true)
+				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, seen.Barred, true)
 			}
 			continue
 		}
@@ -111,12 +111,22 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 		if caller.Key != (trust.Key{}) && s.Roster().Refuses(trust.Cert{Key: caller.Key, Lineage: caller.Kit}) {
 			standing.Verdict = string(server.StandbyRevoked)
 		} else if caller.Standby {
-			s.MeetStandby(caller.Cert, caller.URL, caller.Protocol, caller.Lock, false)
+			s.MeetStandby(caller.Cert, caller.URL, caller.Protocol, caller.Lock, caller.Barred, false)
+			standing.Barred = s.Roster().Barred()
 			standing.Verdict = string(s.StandbyState(caller.Key))
 		}
 	}
 	if current.core == nil || current.core.do(ctx, answer) != nil {
-		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.Fault() != nil, Lock: h.folder.Lock()}
+		return h.followersStanding()
+	}
+	return standing
+}
+
+func (h *Host) followersStanding() peer.Standing {
+	lock, barred := h.folder.LockAndBarred()
+	standing := peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.Fault() != nil, Lock: lock}
+	if standing.Standby {
+		standing.Barred = barred
 	}
 	return standing
 }

@@ -27,7 +27,7 @@ func TestAWrongKeyChangesNothingAndTheRightOneCostsOneRoundTrip(t *testing.T) {
 		defer conn.Close()
 		check(conn.Write(wire.Encode(&wire.Hello{Version: wire.Version})))
 		request := must(expect[*wire.AskKey](conn)).Request
-		answer := must(secret.Answer(request, k.Site(), func(trust.Cert) bool { return false }, rand.Reader))
+		answer := must(unlock.Secrets{secret}.Answer(request, k.Site(), func(trust.Cert) bool { return false }, rand.Reader))
 		check(conn.Write(wire.Encode(&wire.GiveKey{Answer: answer})))
 		_, err := expect[*wire.Challenge](conn)
 		return err

@@ -45,10 +45,11 @@ type safeguards struct {
 	free, total uint64
 	usb         *usbcopy.Status
 	standbys    []server.Standby
-	lock        unlock.Lock // of the leader's own disk
-	spare       bool        // one is running
-	rebuilding  bool        // so the operator has more urgent things to do than prepare a standby
-	aloneSince  time.Time   // when this server took over, or lost its spare; zero if it has done neither
+	lock        unlock.Lock   // of the leader's own disk
+	barred      unlock.Barred // by the roster
+	spare       bool          // one is running
+	rebuilding  bool          // so the operator has more urgent things to do than prepare a standby
+	aloneSince  time.Time     // when this server took over, or lost its spare; zero if it has done neither
 }
 
 func (g safeguards) judge() Protection {
@@ -67,7 +68,7 @@ func (g safeguards) judge() Protection {
 		p.warn(0, "This server does not yet have all that is on the USB stick, so delete nothing there: %s.", strings.Join(g.usb.Unread, "; "))
 	}
 	for _, standby := range g.standbys {
-		if warning := standbyLockWarning(standby, g.lock); warning != "" {
+		if warning := standbyLockWarning(standby, g.lock, g.barred); warning != "" {
 			p.warn(0, "%s", warning)
 		}
 	}
@@ -104,13 +105,13 @@ func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string)
 		alone = spareSeen
 	}
 	_ = c.peek(ctx, func(s *server.Server) { // if it is stuck, the last judgement stands
-		g.standbys = s.Standbys()
+		g.standbys, g.barred = s.Standbys(), s.Roster().Barred()
 		g.rebuilding = s.Gathering()
 		if !alone.IsZero() {
 			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
 		}
 		protection := g.judge()
-		for _, warning := range []string{clockWarning(s), c.callers.warning(time.Now()), h.web.limit.warning()} {
+		for _, warning := range []string{unbarredWarning(s.Roster()), clockWarning(s), c.callers.warning(time.Now()), h.web.limit.warning()} {
 			if warning != "" {
 				protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
 			}

@@ -166,6 +166,8 @@ type Role struct {
 	KeyOnDisk bool `json:"key_on_disk,omitempty"`
 	// OldKitOpensDisk is true for a while after a change of kit, until every phone has the new secret and the disk its new key.
 	OldKitOpensDisk bool `json:"old_kit_opens_disk,omitempty"`
+	// BarredPhones counts the revoked phones that the disk is locked against.
+	BarredPhones int `json:"barred_phones,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
 	Stopped bool `json:"stopped,omitempty"`
 	// Following is the address of the server that a spare copies.
@@ -200,6 +202,8 @@ func (h *Host) Role() Role {
 	current, _ := h.currentRole()
 	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus(), KeyOnDisk: h.folder.KeyOnDisk()}
 	r.OldKitOpensDisk = h.earlierKitOpensDisk()
+	_, barred := h.folder.LockAndBarred()
+	r.BarredPhones = len(barred)
 	fault := h.Fault()
 	if fault != nil {
 		r.DiskError = fault.Error()

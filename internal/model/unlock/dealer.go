@@ -17,7 +17,9 @@ var quorums = []int{2, 3}
 // PhoneKeys is what a server gives each phone, once for each kit.
 type PhoneKeys struct {
 	_      struct{} `cbor:",toarray"`
-	Secret Secret
+	Secret Secret   // that of all phones
+	// Groups is the secrets of its smaller groups. They are stored and sent beside the rest, which 0.7.0 has stored too.
+	Groups Secrets `cbor:"-"`
 	// Rescue is the keys of each kit, the oldest kit first and the smallest quorum first. Those of earlier kits help to open
 	// the file of a phone that missed the change.
 	Rescue []RescueKey
@@ -31,12 +33,19 @@ type RescueKey struct {
 	Share  Share
 }
 
+// Secrets is what the phone opens a server's disk with.
+func (k *PhoneKeys) Secrets() Secrets { return append(Secrets{k.Secret}, k.Groups...) }
+
 // Fingerprint lets a server tell whether a phone has the right keys. It is zero only for nil.
 func (k *PhoneKeys) Fingerprint() uint32 {
 	if k == nil {
 		return 0
 	}
-	sum := sha256.Sum256(pack.Encode(k))
+	encoded := pack.Encode(k)
+	for _, secret := range k.Groups {
+		encoded = append(encoded, secret[:]...)
+	}
+	sum := sha256.Sum256(encoded)
 	return max(1, binary.BigEndian.Uint32(sum[:]))
 }
 
@@ -45,6 +54,7 @@ type Dealer struct {
 	Secret Secret
 	// Earlier is the dealers of the kits before this one's, the latest first.
 	Earlier []*Dealer
+	seed    [32]byte
 	rescue  []dealtKey
 }
 
@@ -55,7 +65,7 @@ type dealtKey struct {
 
 // NewDealer derives everything from a seed that only the site's servers and its kit have.
 func NewDealer(seed [32]byte) *Dealer {
-	d := &Dealer{Secret: Secret(derive(seed[:], "unlock secret", len(Secret{})))}
+	d := &Dealer{seed: seed, Secret: Secret(derive(seed[:], "unlock secret", len(Secret{})))}
 	for _, quorum := range quorums {
 		p := newPolynomial(seed[:], quorum)
 		d.rescue = append(d.rescue, dealtKey{polynomial: p, private: privateKeyOf(p[0])})
@@ -65,7 +75,7 @@ func NewDealer(seed [32]byte) *Dealer {
 
 // KeysOf is one phone's keys.
 func (d *Dealer) KeysOf(phone event.PhoneID) *PhoneKeys {
-	keys := &PhoneKeys{Secret: d.Secret}
+	keys := &PhoneKeys{Secret: d.Secret, Groups: d.secretsOf(phone)[1:]}
 	for _, dealer := range slices.Backward(d.WithEarlier()) {
 		for _, key := range dealer.rescue {
 			public := [32]byte(key.private.PublicKey().Bytes())

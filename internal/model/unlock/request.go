@@ -61,14 +61,14 @@ func (c Credential) Ask(random io.Reader) (Question, error) {
 // Read opens an answer. Anyone can make one, so the key is right only if it opens the disk.
 func (q Question) Read(answer []byte) (Key, error) {
 	key, ok := box.OpenAnonymous(nil, answer, &q.Request.ReplyTo, q.private)
-	if !ok || len(key) != len(Key{}) {
-		return Key{}, errors.New("the answer holds no key for this server")
+	if !ok {
+		return nil, errors.New("the answer holds no key for this server")
 	}
-	return Key(key), nil
+	return key, nil
 }
 
 // Answer gives a server of the site its key, in a sealed box, unless that server is revoked.
-func (s Secret) Answer(r Request, site trust.Key, revoked func(server trust.Cert) bool, random io.Reader) ([]byte, error) {
+func (s Secrets) Answer(r Request, site trust.Key, revoked func(server trust.Cert) bool, random io.Reader) ([]byte, error) {
 	genuine := r.Cert.From(site) &&
 		r.Cert.Key.Signed(trust.ForCredential, r.Credential[:], r.Voucher) &&
 		r.Credential.Signed(trust.ForKeyRequest, r.ReplyTo[:], r.Signature)

@@ -1,6 +1,7 @@
 package unlock
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"testing"
@@ -22,13 +23,13 @@ func questionOf(root trust.Secret) Question {
 }
 
 func TestOnlyAnUnrevokedServerOfTheSiteIsGivenItsOwnKey(t *testing.T) {
-	root, secret := must(trust.NewSecret(rand.Reader)), Secret{1}
+	root, secret := must(trust.NewSecret(rand.Reader)), Secrets{{1}, {2}}
 	good, stolen := questionOf(root), questionOf(root)
 	answer := func(r Request) ([]byte, error) {
 		return secret.Answer(r, root.Key(), func(server trust.Cert) bool { return server.Key == stolen.Request.Cert.Key }, rand.Reader)
 	}
 	box := must(answer(good.Request))
-	if key := must(good.Read(box)); key != secret.KeyOf(good.Request.Cert.Key) || key == secret.KeyOf(stolen.Request.Cert.Key) {
+	if key := must(good.Read(box)); !bytes.Equal(key, secret.KeyOf(good.Request.Cert.Key)) || bytes.Equal(key, secret.KeyOf(stolen.Request.Cert.Key)) {
 		t.Error("the answer is not that server's own key")
 	}
 	if _, err := stolen.Read(box); err == nil {

@@ -154,7 +154,7 @@ func (a *api) matchKit(text string) (*kit.Kit, error) {
 	if err := k.Matches(a.host.Identity()); err != nil {
 		return nil, reply.With(http.StatusForbidden, err)
 	}
-	if err := a.host.Unlock(k.Dealer().Secret.KeyOf(a.host.Identity().Cert.Key), "the kit"); err != nil {
+	if err := a.host.Unlock(k.Dealer().Secrets().KeyOf(a.host.Identity().Cert.Key), "the kit"); err != nil {
 		return nil, err
 	}
 	if err := k.Replaces(a.host.Identity()); err != nil {

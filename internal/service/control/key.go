@@ -22,7 +22,7 @@ func (c *Client) Key(ctx context.Context) (unlock.Key, error) {
 func (h handlers) key(ctx context.Context, _ struct{}) (unlock.Key, error) {
 	id, err := identityOf(ctx, h.dir, h.backend)
 	if err != nil {
-		return unlock.Key{}, err
+		return nil, err
 	}
 	return id.UnlockKey(), nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/durable"
@@ -31,9 +32,9 @@ func KeyFromKit(k *kit.Kit) KeySource {
 	return func(server trust.Server) (unlock.Key, error) {
 		if k.Succeeds(server) { // such as a backup from before the change
 			behind := k.Lineage().Changes() - server.Cert.Lineage.Changes()
-			return k.Dealer().Back(behind).Secret.KeyOf(server.Cert.Key), nil
+			return k.Dealer().Back(behind).Secrets().KeyOf(server.Cert.Key), nil
 		}
-		return k.Dealer().Secret.KeyOf(server.Cert.Key), k.Matches(server)
+		return k.Dealer().Secrets().KeyOf(server.Cert.Key), k.Matches(server)
 	}
 }
 
@@ -76,30 +77,34 @@ func readIdentity(dir string) (id *kit.Identity, locked *kit.Locked, err error) 
 }
 
 // Lock says who can open the folder.
-func (s *Server) Lock() unlock.Lock { return unlock.Lock(s.lock.Load()) }
+func (s *Server) Lock() unlock.Lock {
+	lock, _ := s.LockAndBarred()
+	return lock
+}
+
+// LockAndBarred is Lock, with the phones that cannot open the folder.
+func (s *Server) LockAndBarred() (unlock.Lock, unlock.Barred) {
+	switch locked := s.onDisk.Load(); {
+	case locked == nil:
+		return unlock.Open, nil
+	case len(locked.EarlierBoxes) > 0:
+		return unlock.EveryKit, locked.Barred
+	default:
+		return unlock.OwnKit, locked.Barred
+	}
+}
 
 // KeyOnDisk reports whether the folder can be read by whoever has it.
 func (s *Server) KeyOnDisk() bool { return s.Lock() == unlock.Open }
 
-// noteLock takes what is on the disk, which is nil for an identity that is not locked.
-func (s *Server) noteLock(locked *kit.Locked) {
-	lock := unlock.OwnKit
-	if locked == nil {
-		lock = unlock.Open
-	} else if len(locked.ForEarlierKits) > 0 {
-		lock = unlock.EveryKit
-	}
-	s.lock.Store(int32(lock))
-}
-
 // SetLock saves the identity again under a lock. The caller must know that others can open that.
-func (s *Server) SetLock(lock unlock.Lock) error {
+func (s *Server) SetLock(lock unlock.Lock, barred ...event.PhoneID) error {
 	var locked *kit.Locked
 	switch lock {
 	case unlock.EveryKit:
-		locked = s.Identity.LockForEveryKit()
+		locked = s.Identity.LockForEveryKit(barred...)
 	case unlock.OwnKit:
-		locked = s.Identity.Lock()
+		locked = s.Identity.Lock(barred...)
 	case unlock.Open:
 		return s.restoreKey()
 	}
@@ -108,7 +113,7 @@ func (s *Server) SetLock(lock unlock.Lock) error {
 			return err
 		}
 	}
-	s.noteLock(locked)
+	s.onDisk.Store(locked)
 	return nil
 }
 
@@ -129,7 +134,7 @@ func (s *Server) restoreKey() error {
 	if err := cmp.Or(s.Identity.Save(path), durable.HandOver(path)); err != nil {
 		return err
 	}
-	s.noteLock(nil)
+	s.onDisk.Store(nil)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/kit"
 )
@@ -33,8 +34,8 @@ func (s *Server) takeUpKit(k *kit.Kit) error {
 func (s *Server) takingUp(id *kit.Identity) []func() error {
 	path := filepath.Join(s.Dir, identityFile)
 	save := id.Save
-	if !s.KeyOnDisk() {
-		save = id.LockForEveryKit().Save // no phone has the new kit's secret yet
+	if lock, barred := s.LockAndBarred(); lock != unlock.Open {
+		save = id.LockForEveryKit(barred...).Save // no phone has the new kit's secret yet
 	}
 	return []func() error{
 		func() error { return removeCaches(s.Dir) },

@@ -40,7 +40,7 @@ type Server struct {
 	beneath   *diskstore.Store
 	throttle  func(bytes int)
 	kitChecks []KitCheck
-	lock      atomic.Int32 // an unlock.Lock
+	onDisk    atomic.Pointer[kit.Locked] // nil for an identity that is not locked
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -115,7 +115,7 @@ func (s *Server) identify(k *kit.Kit) error {
 		return err
 	}
 	s.Public = id.WithoutSecrets()
-	s.noteLock(locked)
+	s.onDisk.Store(locked)
 	switch {
 	case k == nil && locked != nil:
 		s.Locked = locked
@@ -164,7 +164,8 @@ func (s *Server) recertify(k *kit.Kit) error {
 		return err
 	}
 	s.Public = s.Identity.WithoutSecrets()
-	return s.SetLock(s.Lock())
+	lock, barred := s.LockAndBarred()
+	return s.SetLock(lock, barred...)
 }
 
 // Unlock opens the records of a locked folder. A key that fails with kit.ErrWrongKey changes nothing.

@@ -35,7 +35,8 @@
 //   - A renewed TLS authority's key comes from the copy key. Its info is `tls issuer`.
 //   - The dealer's seed comes from the copy key. Its info is `dealer's seed`.
 //   - The unlock secret, which every phone has, comes from the dealer's seed. Its info is `unlock secret`.
-//   - One server's unlock key comes from the unlock secret. Its info is `unlock key ` and its public key.
+//   - The secret of the phones whose numbers' first D bits make N comes from that seed too. Its info is `group N at depth D`.
+//   - One server's unlock key comes from either kind of secret. Its info is `unlock key ` and its public key.
 //
 // # A server's identity
 //
@@ -45,9 +46,9 @@
 // read a root's.
 //
 // A locked identity is `lifeboat locked identity 1\n`, a checksum, and CBOR: the certificates and TLS keys, a credential, and
-// the AES-256-GCM of the copy key and the signing key under the unlock key. The handover key, the directory key and the keys
-// of copies all follow from those two. After a change of kit it also has the earlier copy keys and, for a while, one more box
-// for each earlier unlock secret.
+// the AES-256-GCM of the copy key and the signing key under the unlock key of each group that has no revoked phone. The
+// handover key, the directory key and the keys of copies all follow from those two. After a change of kit it also has the
+// earlier copy keys and, for a while, the same boxes under each earlier kit's secrets.
 //
 // # Certificates and wrong clocks
 //

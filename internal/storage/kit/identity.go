@@ -94,6 +94,7 @@ func LoadIdentity(path string) (id *Identity, locked *Locked, err error) {
 	case parseChecked(data, identityMagic, &id) && id != nil:
 		return id, nil, nil
 	case parseChecked(data, lockedMagic, &locked) && locked != nil && locked.Clear != nil:
+		locked.migrate()
 		return locked.Clear, locked, nil
 	}
 	return nil, nil, fmt.Errorf("%s: %w", path, ErrIdentityDamaged)

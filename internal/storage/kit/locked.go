@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
 )
 
@@ -21,10 +22,24 @@ type Locked struct {
 	// Clear is the rest, which is enough to listen for phones.
 	Clear      *Identity
 	Credential unlock.Credential
+	// Barred is the phones that can open no box.
+	Barred unlock.Barred `cbor:",omitempty"`
+	// Boxes has one for each group of the other phones.
+	Boxes []Box
+	// EarlierBoxes is the same under each earlier kit's secrets, while some phones may have only those.
+	EarlierBoxes [][]Box `cbor:",omitempty"`
+
+	// Sealed and ForEarlierKits are those two as 0.7.0 stored them, for the group of all phones.
+	Sealed         []byte   `cbor:",omitempty"`
+	ForEarlierKits [][]byte `cbor:",omitempty"`
+}
+
+// A Box has an identity's secrets for one group of phones.
+type Box struct {
+	_     struct{} `cbor:",toarray"`
+	Depth int      // the group's
 	// Sealed is a random nonce, and the AES-256-GCM of the copy key, the server's signing key, and any earlier copy keys.
 	Sealed []byte
-	// ForEarlierKits is the same under each earlier kit's unlock key, while some phones may have only those.
-	ForEarlierKits [][]byte `cbor:",omitempty"`
 }
 
 // WithoutSecrets is the part of an identity that is readable while it is locked.
@@ -46,45 +61,69 @@ func (id *Identity) Dealer() *unlock.Dealer {
 }
 
 // UnlockKey is the key that opens this identity once it is locked.
-func (id *Identity) UnlockKey() unlock.Key { return id.Dealer().Secret.KeyOf(id.Server.Cert.Key) }
+func (id *Identity) UnlockKey() unlock.Key { return id.Dealer().Secrets().KeyOf(id.Server.Cert.Key) }
 
 // Dealer is the same as that of each of the site's servers.
 func (k *Kit) Dealer() *unlock.Dealer { return k.Keys().Dealer() }
 
-// Lock encrypts the identity's secrets.
-func (id *Identity) Lock() *Locked {
+// Lock encrypts the identity's secrets, so that any phone can open them but the barred ones.
+func (id *Identity) Lock(barred ...event.PhoneID) *Locked {
 	return &Locked{
 		Clear:      id.WithoutSecrets(),
 		Credential: must(unlock.NewCredential(id.Server, rand.Reader)),
-		Sealed:     id.seal(id.UnlockKey()),
+		Barred:     barred,
+		Boxes:      id.seal(id.Dealer().AllBut(barred)),
 	}
 }
 
 // LockForEveryKit is Lock for a server whose phones may not have heard that the kit has changed.
-func (id *Identity) LockForEveryKit() *Locked {
-	locked := id.Lock()
+func (id *Identity) LockForEveryKit(barred ...event.PhoneID) *Locked {
+	locked := id.Lock(barred...)
 	for _, dealer := range id.Dealer().Earlier {
-		locked.ForEarlierKits = append(locked.ForEarlierKits, id.seal(dealer.Secret.KeyOf(id.Server.Cert.Key)))
+		locked.EarlierBoxes = append(locked.EarlierBoxes, id.seal(dealer.AllBut(barred)))
 	}
 	return locked
 }
 
-func (id *Identity) seal(key unlock.Key) []byte {
+func (id *Identity) seal(groups []unlock.Group) (boxes []Box) {
 	secrets := slices.Concat(id.CopyKey[:], id.Server.Secret)
 	for _, earlier := range id.EarlierKeys {
 		secrets = append(secrets, earlier[:]...)
 	}
-	return cipherOf(key).Seal(nil, nil, secrets, nil)
+	for _, group := range groups {
+		sealed := cipherOf(group.Secret.KeyOf(id.Server.Cert.Key)).Seal(nil, nil, secrets, nil)
+		boxes = append(boxes, Box{Depth: group.Depth, Sealed: sealed})
+	}
+	return boxes
+}
+
+// migrate puts what 0.7.0 stored into boxes.
+func (l *Locked) migrate() {
+	if l.Sealed != nil {
+		l.Boxes = append(l.Boxes, Box{Sealed: l.Sealed})
+	}
+	for _, sealed := range l.ForEarlierKits {
+		l.EarlierBoxes = append(l.EarlierBoxes, []Box{{Sealed: sealed}})
+	}
+	l.Sealed, l.ForEarlierKits = nil, nil
+}
+
+func (l *Locked) open(key unlock.Key) ([]byte, error) {
+	for _, box := range slices.Concat(l.Boxes, slices.Concat(l.EarlierBoxes...)) {
+		if part := key.OfGroup(box.Depth); part != nil {
+			if secrets, err := cipherOf(part).Open(nil, nil, box.Sealed, nil); err == nil {
+				return secrets, nil
+			}
+		}
+	}
+	return nil, ErrWrongKey
 }
 
 // Unlock gives the whole identity, or ErrWrongKey.
 func (l *Locked) Unlock(key unlock.Key) (*Identity, error) {
-	secrets, err := cipherOf(key).Open(nil, nil, l.Sealed, nil)
-	for i := 0; err != nil && i < len(l.ForEarlierKits); i++ {
-		secrets, err = cipherOf(key).Open(nil, nil, l.ForEarlierKits[i], nil)
-	}
+	secrets, err := l.open(key)
 	if err != nil {
-		return nil, ErrWrongKey
+		return nil, err
 	}
 	id := *l.Clear
 	secrets = secrets[copy(id.CopyKey[:], secrets):]
