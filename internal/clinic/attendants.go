@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
@@ -55,15 +56,22 @@ func (a Attendants) AttendedBy(phone event.PhoneID, at int64) bool {
 
 // Narrowed leaves out of a doubt the silences of phones that have had nothing to do with the patient.
 func (sum Summary) Narrowed(d record.Doubt) record.Doubt {
-	a := sum.Attendants
 	d.Silences = slices.DeleteFunc(slices.Clone(d.Silences), func(s silence.Silence) bool {
 		if s.Held != (event.Entity{}) {
 			return !record.AwaitsReview(sum.Chains, s)
 		}
-		wasThere := sum.InWard(s.Ward) || a.Left[stays.WardKey(s.Ward)] > s.Knew-record.CloseCare.Milliseconds()
-		return s.Ward != "" && !wasThere && !a.Anyone && !a.AttendedBy(s.Phone, s.Knew)
+		return !sum.Concerns(s)
 	})
 	return d
+}
+
+// Concerns reports whether a silent phone could have given the patient a dose.
+func (sum Summary) Concerns(s silence.Silence) bool {
+	a := sum.Attendants
+	wasThere := sum.InWard(s.Ward) || a.Left[stays.WardKey(s.Ward)] > s.Knew-record.CloseCare.Milliseconds()
+	opened := func(chain event.Entity) bool { return s.Opened.Has(uint32(topics.Doses(chain))) }
+	return s.Ward == "" || wasThere || a.Anyone || a.AttendedBy(s.Phone, s.Knew) ||
+		s.Opened != silence.Opened{} && slices.ContainsFunc(sum.Chains, opened)
 }
 
 // Doubted gives the summary's drugs, allowing for what its holder may lack.

@@ -63,6 +63,15 @@ func (o Order) MayBeOnUnheardPhone(d record.Doubt) bool {
 	return o.Open() && couldBeGivenIn(d.Silences, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
 }
 
+// MayBeUnordered reports whether a silent phone that knew of a chart could have given a drug under no order. No later dose
+// would end that doubt for every drug, so it ends when a dose from the start of the silence would no longer matter.
+func MayBeUnordered(chart []*record.Record, d record.Doubt) bool {
+	return slices.ContainsFunc(d.Silences, func(s silence.Silence) bool {
+		known := func(r *record.Record) bool { return r.NoLaterThanStamp(r.Written()) <= s.Knew }
+		return d.Now-s.Knew < record.DoseMatters.Milliseconds() && slices.ContainsFunc(chart, known)
+	})
+}
+
 // markUnknown withdraws what is said to be due, wherever the chart could hide a dose.
 func (l *List) markUnknown() {
 	loss := l.lastLoss()

@@ -67,10 +67,10 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 	limits := l.table.limitsOf(d.name, full.Route)
 	if o := d.order; o != nil {
 		warnings = append(warnings, cmp.Or(notAsOrdered(full.Dose, o.Dose), notAsOrdered(d.Rate, o.Rate)))
-		warnings = append(warnings, phrase.When(o.UnknownWhy == WhyReferred || o.UnknownWhy == WhyClock, phrase.Label("warning.lastDoseUnknown", o.UnknownWhy)))
 	} else {
 		warnings = append(warnings, l.unknownDrug(full.Drug))
 	}
+	warnings = append(warnings, l.lastDoseUnknown(d))
 	for _, written := range l.dailyMaximums(d) {
 		if most := parseAmount(written); most.unit != "" {
 			limits = append(limits, limit{most: most, daily: true, source: phrase.Label("limit.order", written)})
@@ -84,6 +84,26 @@ func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
 		warnings = append(warnings, phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text))
 	}
 	return warnings
+}
+
+// lastDoseUnknown warns if the chart itself leaves in doubt when a drug was last given.
+func (l *List) lastDoseUnknown(d *dose) phrase.Phrase {
+	inFuture := func(other *dose) bool {
+		return other.Given && other.name.mayRepeat(d.name) && record.InFuture(other.record.Written(), d.record.Time)
+	}
+	why := ""
+	if d.order != nil {
+		why = d.order.UnknownWhy
+	}
+	switch {
+	case why == WhyReferred || why == WhyClock:
+		return phrase.Label("warning.lastDoseUnknown", why)
+	case why == WhyUnfiled || why == WhyParted || why == WhyLost:
+		return phrase.Say("warning.mayHaveGiven")
+	case slices.ContainsFunc(l.doses, inFuture):
+		return phrase.Label("warning.lastDoseUnknown", WhyClock)
+	}
+	return ""
 }
 
 // dailyMaximums gives the maximums of the orders that will count a dose: its own, and every current one for its drug.

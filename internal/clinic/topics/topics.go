@@ -34,7 +34,7 @@ func Care(chart event.Entity) []post.Topic {
 	if record.TypeOf(chart) == record.UnitType {
 		return []post.Topic{Blood}
 	}
-	return []post.Topic{doses(chart), otherCare(chart)}
+	return []post.Topic{Doses(chart), otherCare(chart)}
 }
 
 // BoardRow is the topics that a patient's row on a board rests on.
@@ -53,7 +53,8 @@ func urgentVitals(patient event.Entity) post.Topic {
 
 func isUrgent(e *event.Event) bool { return event.BodyField(e.Body, "urgent").Type == gjson.True }
 
-func doses(patient event.Entity) post.Topic {
+// Doses has a patient's doses.
+func Doses(patient event.Entity) post.Topic {
 	return post.NewTopic(post.Chart, "doses "+record.KeyOf(patient.Key))
 }
 
@@ -84,7 +85,7 @@ func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 		return []post.Topic{Observations(patient)}
 	}
 	if kind == record.KindDose {
-		return []post.Topic{doses(patient)}
+		return []post.Topic{Doses(patient)}
 	}
 	topics := []post.Topic{otherCare(patient)}
 	switch kind {

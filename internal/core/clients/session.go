@@ -31,7 +31,7 @@ type Session struct {
 	Reported   bool               // it has said what it holds
 	NoRoom     bool               // its phone cannot write to its disk, and so will not be fenced
 	Stalled    bool               // it has gone quiet in mid-transfer
-	Stance     wire.Stance        // as its phone last gave it
+	Presence   wire.Presence      // as its phone last gave it
 
 	// These start afresh in each term.
 	Fenced   bool          // it has reported in the open term

@@ -75,10 +75,10 @@ func (v *View) postOwnWrites() {
 		if a.withheld {
 			before = never
 		}
-		v.heard[v.cfg.Self] = hearing{at: v.clock, unposted: before, posted: slices.Clone(a.posted)}
-		if !wasDone && v.uplink != nil {
+		if said := v.words.latest(v.cfg.Self); v.uplink != nil && (!wasDone || said != nil && said.Opened != v.cfg.Phone.Opened()) {
 			v.uplink.feed.owesHeard = true
 		}
+		v.heard[v.cfg.Self] = hearing{at: v.clock, unposted: before, posted: slices.Clone(a.posted)}
 	}
 }
 

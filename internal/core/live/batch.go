@@ -157,13 +157,13 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 	}
 	v.charge(len(batch.Signatures) + len(batch.Packed))
 	if f.owesYours {
-		news.Yours = new(v.wordOn(p.Phone))
+		news.Yours = new(v.reportOn(p.Phone))
 	}
 	if batch.Current = v.current(p); batch.Current && f.owesHeard {
-		news.Unposted = v.Unposted()
+		news.Unposted, news.Outside = v.Unposted(), v.outsideFor(p)
 		news.Heard, news.Echo, f.owesHeard = v.heardFor(p), (v.clock + p.offset).Milliseconds(), false
 	}
-	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
+	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard)+len(news.Outside) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
 		batch.News = p.out.news.Compress(pack.Encode(news))
 	}
 	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now

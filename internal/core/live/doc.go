@@ -25,4 +25,6 @@
 //	watch.go   a subscriber's side of a link; screens.go is what the app asks of it
 //	feed.go    the other side; batch.go decides what goes in each batch
 //	heard.go   who has been heard, and when
+//	word.go    what each author signs for, so that no hub need be trusted; call.go asks for that afresh
+//	outside.go records from the API, which nobody posts
 package live

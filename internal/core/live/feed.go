@@ -37,6 +37,10 @@ type feed struct {
 
 	owesAnswer, owesHeard, owesYours bool
 
+	// These are what it has been sent of each.
+	toldWords   map[event.PhoneID]*word
+	toldOutside map[post.Topic]event.Position
+
 	sentAt     time.Duration // when it was last sent a batch
 	slotAt     time.Duration // when its next batch is due; zero while nothing waits
 	awaitsNext bool          // it has been sent some of a backlog, and has not asked for more

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -32,7 +33,21 @@ type Heard struct {
 // Heard reports false of a phone that the hub has not heard in this outage.
 func (v *View) Heard(phone event.PhoneID) (_ Heard, ok bool) {
 	h, ok := v.heard[phone]
+	if w := v.words.latest(phone); w != nil && h.unposted.Before(w.Unposted) {
+		h.unposted = w.Unposted
+	}
 	return Heard{Ago: v.clock - h.at, Unposted: h.unposted}, ok
+}
+
+// Openers gives the phones that had lately opened some chart of another ward, when they were last heard.
+func (v *View) Openers(of func(post.Topic) bool) (phones []event.PhoneID) {
+	for phone := range v.words.of {
+		if w := v.words.latest(phone); slices.ContainsFunc(w.Opened[:], func(chart uint32) bool { return chart != 0 && of(post.Topic(chart)) }) {
+			phones = append(phones, phone)
+		}
+	}
+	slices.Sort(phones)
+	return phones
 }
 
 // Unposted is the last position that any heard phone has saved, and does not post, or that a hub knows to be settled.
@@ -59,46 +74,70 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 	case p.feed.all:
 		phones = slices.Sorted(maps.Keys(v.heard))
 	default:
-		detailed = false
+		openers := v.Openers(func(topic post.Topic) bool { return p.feed.topics[topic] })
+		phones, detailed = slices.Concat(phones, openers), false
 	}
+	v.signWord()
 	ranges := 0
 	for _, phone := range phones[:min(len(phones), wire.MaxHeard)] {
 		if _, known := v.heard[phone]; known {
-			word := v.wordOn(phone)
-			if ranges += len(word.Posted); !detailed || ranges > wire.MaxHeard {
-				word.Posted = nil // at worst, the phone posts those writes again
+			report := v.reportOn(phone)
+			if ranges += len(report.Posted); !detailed || ranges > wire.MaxHeard {
+				report.Posted = nil // at worst, the phone posts those writes again
 			}
-			list = append(list, word)
+			report.Word = p.feed.unsent(phone, v.words.latest(phone))
+			list = append(list, report)
 		}
 	}
 	return list
 }
 
-func (v *View) wordOn(phone event.PhoneID) wire.Heard {
+// unsent gives a phone's word, the first time that it is asked to.
+func (f *feed) unsent(phone event.PhoneID, w *word) post.SignedWord {
+	if w == nil || f.toldWords[phone] == w {
+		return nil
+	}
+	if f.toldWords == nil {
+		f.toldWords = map[event.PhoneID]*word{}
+	}
+	f.toldWords[phone] = w
+	return w.signed
+}
+
+func (v *View) reportOn(phone event.PhoneID) wire.Heard {
 	h := v.heard[phone]
 	age := int64((v.clock - h.at + time.Second - 1) / time.Second)
 	return wire.Heard{Phone: phone, Age: age, Unposted: h.unposted, Posted: h.posted[:min(len(h.posted), wire.MaxPosted)]}
 }
 
-// takeHeard believes a peer about itself, and about others if it has answered this phone's subscription.
+// takeHeard believes a peer about itself, and about others if it has answered this phone's subscription. It believes
+// neither for much longer than that phone's own word has been here.
 func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 	sent := min(time.Duration(news.Echo)*time.Millisecond, v.clock)
 	if p == v.uplink && v.unposted.Before(news.Unposted) {
 		v.unposted = news.Unposted
 	}
-	for _, word := range news.Heard {
-		believed := p.watch != nil && p.watch.answered() || p.feed.started && v.hub && word.Phone == p.Phone
-		if _, trusted := v.cfg.KeyOf(word.Phone); !believed || !trusted || word.Phone == v.cfg.Self {
+	for _, o := range news.Outside {
+		v.noteOutside(o)
+	}
+	for _, report := range news.Heard {
+		if report.Phone == v.cfg.Self {
 			continue
 		}
-		old, known := v.heard[word.Phone]
-		at := sent - time.Duration(word.Age)*time.Second
+		v.takeWord(report.Phone, report.Word)
+		own := v.words.latest(report.Phone)
+		believed := p.watch != nil && p.watch.answered() || p.feed.started && v.hub && report.Phone == p.Phone
+		if _, trusted := v.cfg.KeyOf(report.Phone); !believed || !trusted || own == nil {
+			continue
+		}
+		old, known := v.heard[report.Phone]
+		at := min(sent-time.Duration(report.Age)*time.Second, own.came+signEvery)
 		if known && at <= old.at {
 			continue
 		}
-		v.heard[word.Phone] = hearing{at: at, unposted: word.Unposted, posted: word.Posted}
+		v.heard[report.Phone] = hearing{at: at, unposted: report.Unposted, posted: report.Posted}
 		if v.hub && (!known || at-old.at > InTouchFor/2) {
-			v.announce(word.Phone)
+			v.announce(report.Phone)
 		}
 	}
 }
@@ -110,7 +149,7 @@ func (v *View) announce(phone event.PhoneID) {
 	}
 }
 
-func validHeard(word wire.Heard) bool {
+func validHeard(report wire.Heard) bool {
 	const mostAge = 1 << 32 // over a century, and far from overflowing a Duration
-	return word.Age >= 0 && word.Age < mostAge && len(word.Posted) <= wire.MaxPosted && word.Posted.Valid()
+	return report.Age >= 0 && report.Age < mostAge && len(report.Posted) <= wire.MaxPosted && report.Posted.Valid()
 }

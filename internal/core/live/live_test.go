@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 )
 
@@ -91,7 +92,9 @@ func TestAPostThatItsAuthorDidNotSignGoesNowhere(t *testing.T) {
 
 func TestAMemberSpeaksOnlyForItself(t *testing.T) {
 	b := newBench(t)
-	err := b.deliver(writer, wire.PostsNews{Heard: []wire.Heard{{Phone: writer.Phone}, {Phone: reader.Phone}}})
+	err := b.deliver(writer, wire.PostsNews{Heard: []wire.Heard{
+		saying(memberKey, post.Word{Phone: writer.Phone}), saying(memberKey, post.Word{Phone: reader.Phone}),
+	}})
 	_, itself := b.Heard(writer.Phone)
 	if _, other := b.Heard(reader.Phone); err != nil || !itself || other {
 		t.Errorf("the member is heard: %v; the phone that it named is: %v; %v", itself, other, err)
@@ -182,4 +185,6 @@ func TestTwoFullTopicsThatWereTrimmedApartCostLittleToCompare(t *testing.T) {
 	}
 }
 
-func (*bench) Settled() event.Position { return event.Position{} }
+func (*bench) Settled() event.Position    { return event.Position{} }
+func (*bench) Outside() []event.Entry     { return nil }
+func (*bench) Opened() (_ silence.Opened) { return }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/post"
+	"lifeboat/internal/model/event"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // An Item is a post that has been checked. It never changes.
 type Item struct {
 	post   post.Post
+	id     event.ID
 	hash   uint64
 	second int64 // when it was written, by its author's clock in Unix seconds; this only orders posts
 	topics []post.Topic

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"maps"
 	"slices"
 
 	"lifeboat/internal/format/post"
@@ -42,6 +43,9 @@ func (v *View) Subscribe(sub Subscription) {
 	}
 	s.urgent, s.phones = len(sub.Urgent), sub.Phones[:min(len(sub.Phones), wire.MaxHeard)]
 	s.version++
+	if !maps.Equal(old, s.topics) {
+		v.reviewOwed()
+	}
 }
 
 func (s *screens) offer(it *Item) {
@@ -73,10 +77,10 @@ func (v *View) InTouch() bool {
 	return up != nil && up.watch.answered() && !up.watch.overdue && v.clock-up.spokeAt < InTouchFor
 }
 
-// Covers reports whether the app has been given every post of a topic that its hub has had.
+// Covers reports whether the app has been given every post of a topic that its hub has had, or that its author has listed.
 func (v *View) Covers(topic post.Topic) bool {
 	cut := v.hub && v.pool.isCut(topic) || v.coverage(topic).cut
-	return v.screens.topics[topic] && !cut && !v.CatchingUp(topic)
+	return v.screens.topics[topic] && !cut && len(v.words.owed[topic]) == 0 && !v.CatchingUp(topic)
 }
 
 // CatchingUp reports whether the hub has yet to send what it has of a topic, or the app has yet to take that.

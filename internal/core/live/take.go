@@ -52,7 +52,7 @@ func (v *View) check(p post.Post) (*Item, error) {
 }
 
 func (v *View) item(p post.Post, e *event.Event) *Item {
-	return &Item{post: p, hash: p.Hash(), second: e.Time / 1000, topics: v.Topics(e)}
+	return &Item{post: p, id: e.ID, hash: p.Hash(), second: e.Time / 1000, topics: v.Topics(e)}
 }
 
 // add keeps a post, and queues it for the screens and the peers that subscribe to it. from is nil for the phone's own.
@@ -61,6 +61,9 @@ func (v *View) add(from *peer, it *Item, fresh bool) {
 		return
 	}
 	v.pool.add(it)
+	for _, topic := range it.topics {
+		delete(v.words.owed[topic], it.id)
+	}
 	v.keepUntil = v.time.Now + keepFor
 	v.screens.offer(it)
 	for _, p := range v.peers {

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 )
 
@@ -32,6 +33,10 @@ type Phone interface {
 	LastSaved() (writes []event.Event, before event.Position)
 	// Settled is a position that the last server had long enough for every open app to reach.
 	Settled() event.Position
+	// Outside gives the newest records from the API that the phone holds.
+	Outside() []event.Entry
+	// Opened is the charts of other wards that its app has lately shown.
+	Opened() silence.Opened
 }
 
 // A Link numbers one connection to another phone.
@@ -94,13 +99,14 @@ type View struct {
 	// clock dates what has been heard. Unlike Time.Now, it runs on while the device is suspended.
 	clock time.Duration
 
-	serverless bool
-	congested  bool
-	servedAt   time.Duration // by Time.Running, when a server last came
-	helpUntil  time.Duration // a peer that has no server has asked for something shortly before this
-	keepUntil  time.Duration
-	trimAt     time.Duration
-	hub        bool // the phone subscribes to everything, and answers for who has been heard
+	serverless  bool
+	congested   bool
+	servedAt    time.Duration // by Time.Running, when a server last came
+	servedUntil time.Duration // by clock, when it last had one
+	helpUntil   time.Duration // a peer that has no server has asked for something shortly before this
+	keepUntil   time.Duration
+	trimAt      time.Duration
+	hub         bool // the phone subscribes to everything, and answers for who has been heard
 
 	peers   []*peer
 	uplink  *peer  // the hub that it subscribes at and posts to; nil if it has none
@@ -113,6 +119,10 @@ type View struct {
 	heard    map[event.PhoneID]hearing
 	fetched  map[post.Topic]bool // the topics that a member has been asked for since the last trim
 	unposted event.Position      // the last that any hub has named; see Unposted
+	words    words
+	calls    []call
+	outside  map[post.Topic]event.Position
+	searched bool // the phone has added its own to those, since it last had a server
 	author   author
 	screens  screens
 	paid     time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
@@ -149,7 +159,8 @@ func (v *View) TopicsOf(e *event.Event) []post.Topic {
 // Clear forgets every post and subscription.
 func (v *View) Clear() {
 	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}
-	v.unposted = event.Position{}
+	v.unposted, v.outside, v.searched = event.Position{}, map[post.Topic]event.Position{}, false
+	v.words = words{of: map[event.PhoneID][]*word{}, owed: map[post.Topic]map[event.ID]bool{}, signed: v.words.signed}
 	v.author, v.hub, v.uplink, v.keepUntil = author{}, false, nil, 0
 	for _, p := range v.peers {
 		p.feed, p.watch = feed{}, nil
@@ -171,7 +182,7 @@ func (v *View) Advance(t Time) {
 	v.time = t
 }
 
-// Receive takes a Watch, a Posts or a NextPosts from a peer that has proved itself. After an error the link must be closed.
+// Receive takes a Watch, a Posts, a NextPosts or a Call from a peer that has proved itself. After an error the link must be closed.
 func (v *View) Receive(from Route, message wire.Message) error {
 	if v.Topics == nil {
 		return nil
@@ -183,6 +194,8 @@ func (v *View) Receive(from Route, message wire.Message) error {
 		return v.onWatch(p, message)
 	case *wire.Posts:
 		return v.onPosts(p, message)
+	case *wire.Call:
+		v.onCall(p, message)
 	case *wire.NextPosts:
 		p.feed.awaitsNext, p.feed.pulled = false, true
 	}
@@ -219,6 +232,10 @@ func (v *View) Step(s Situation) {
 		v.servedAt, v.helpUntil = v.time.Running, 0
 	}
 	v.serverless, v.congested = s.Serverless, s.Congested
+	if !v.serverless { // a server gives what was owed, or says that it cannot
+		v.servedUntil, v.searched = v.clock, false
+		clear(v.words.owed)
+	}
 	if !v.active() {
 		v.rest()
 		return
@@ -226,6 +243,7 @@ func (v *View) Step(s Situation) {
 	v.keepUntil = v.time.Now + keepFor
 	v.chooseRole(s)
 	v.chooseUplink(s)
+	v.findOutside()
 	v.postOwnWrites()
 	for _, p := range v.peers {
 		v.renewWatch(p, s.Stagger)

@@ -229,7 +229,7 @@ func (m *Mesh) dispatch(l *link, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Roster:
 		return m.cfg.Phone.MergeRoster(message.Pieces)
-	case *wire.Watch, *wire.Posts, *wire.NextPosts:
+	case *wire.Watch, *wire.Posts, *wire.NextPosts, *wire.Call:
 		if !m.reads(l.peer) || !m.reads(m.self.Phone) {
 			return nil
 		}

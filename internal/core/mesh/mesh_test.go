@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -184,4 +185,6 @@ func FuzzMember(f *testing.F) {
 	})
 }
 
-func (*bench) Settled() event.Position { return event.Position{} }
+func (*bench) Settled() event.Position    { return event.Position{} }
+func (*bench) Outside() []event.Entry     { return nil }
+func (*bench) Opened() (_ silence.Opened) { return }

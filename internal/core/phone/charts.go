@@ -20,6 +20,7 @@ type asking struct {
 	list, charts bool          // an answer is awaited
 	answer       *wire.List    // until the host takes it
 	stamped      *wire.Stamped // likewise
+	roll         *wire.Roll    // likewise
 }
 
 // Awaiting reports whether a list, and whether a batch of charts, has been asked for and has not come.
@@ -30,7 +31,7 @@ func (p *Phone) Awaiting() (list, charts bool) {
 	return p.link.asking.list, p.link.asking.charts
 }
 
-// Ask sends a wire.AskChart, AskCharts, AskList or AskStamped. Charts come in a later Output, and the rest from TakeList and TakeStamped.
+// Ask sends a wire.AskChart, AskCharts, AskList, AskStamped or AskRoll. Charts come in a later Output, and the rest from TakeList, TakeStamped and TakeRoll.
 // With no server it does nothing.
 func (p *Phone) Ask(request wire.Message) {
 	l := p.link
@@ -59,6 +60,14 @@ func (p *Phone) TakeList() (answer *wire.List) {
 func (p *Phone) TakeStamped() (answer *wire.Stamped) {
 	if p.link != nil {
 		answer, p.link.asking.stamped = p.link.asking.stamped, nil
+	}
+	return answer
+}
+
+// TakeRoll gives the server's last answer to an AskRoll, once, if it has some number.
+func (p *Phone) TakeRoll(number uint64) (answer *wire.Roll) {
+	if p.link != nil && p.link.asking.roll != nil && p.link.asking.roll.Number == number {
+		answer, p.link.asking.roll = p.link.asking.roll, nil
 	}
 	return answer
 }

@@ -353,6 +353,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return p.onCharts(m)
 	case *wire.List:
 		p.onList(m)
+	case *wire.Roll:
+		p.link.asking.roll = m
 	case *wire.Stamped:
 		p.link.asking.stamped = m
 	default:

@@ -282,6 +282,8 @@ func (p *Phone) Drain(now clock.Now) Output {
 			p.acknowledge()
 			p.returnEcho(now)
 			l.spoke = now.Mono
+		} else if l.echo.wanted {
+			p.returnEcho(now)
 		}
 	}
 	p.drainRehearsal()

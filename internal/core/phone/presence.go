@@ -1,6 +1,9 @@
 package phone
 
-import "lifeboat/internal/format/wire"
+import (
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/silence"
+)
 
 // To a server, a phone that was put away looks like one that has lost its signal in a nurse's hand. So the phone says
 // beforehand which it would be.
@@ -11,10 +14,16 @@ type presence struct {
 	screenOff bool
 	charging  bool
 	leaving   bool
+	opened    silence.Opened
 }
 
 // SetShown says whether the phone's app is on the screen.
 func (p *Phone) SetShown(shown bool) { p.presence.hidden = !shown }
+
+// SetOpened says which charts of other wards staff may be about to record a dose on.
+func (p *Phone) SetOpened(charts silence.Opened) { p.presence.opened = charts }
+
+func (m meshed) Opened() silence.Opened { return m.p.presence.opened }
 
 // Leave says that the phone is about to stop, and will be given no more writes.
 func (p *Phone) Leave() { p.presence.leaving = true }
@@ -34,7 +43,7 @@ func (p *Phone) stance() wire.Stance {
 }
 
 func (p *Phone) reportPresence() {
-	if word := (wire.Presence{Stance: p.stance(), Last: p.presence.leaving}); word != p.link.presence {
+	if word := (wire.Presence{Stance: p.stance(), Last: p.presence.leaving, Opened: p.presence.opened}); word != p.link.presence {
 		p.link.presence = word
 		p.send(&word)
 	}

@@ -20,6 +20,7 @@ const (
 type echoes struct {
 	welcomed time.Duration // when it was welcomed to the term
 	sent     time.Duration // when it was last sent one
+	called   time.Duration // when it was last sent one to return at once
 	emptyAt  time.Duration // it has sent every write that it made before then
 }
 

@@ -42,7 +42,8 @@ type RollCall struct {
 
 	attendances clients.Notes[*clients.Client, attendance]
 	outage      outage
-	origin      int64 // see siteTime
+	goneHome    map[event.PhoneID]bool // nil until leftInServersOutage needs it
+	origin      int64                  // see siteTime
 }
 
 // New starts a roll call that waits for one sync period at most.

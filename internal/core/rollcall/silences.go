@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
 
@@ -31,12 +32,14 @@ const (
 // attendance is one phone's comings and goings, by the monotonic clock.
 type attendance struct {
 	stance   wire.Stance
+	opened   silence.Opened
 	ward     string        // as it last knew it
 	writes   bool          // by the role that it last knew
 	contact  time.Duration // its last message in an open term
 	returned time.Duration // its first since it was last silent
 	seen     bool          // there has been one
 	weighed  bool          // its present silence has been looked at as part of an outage
+	onSite   bool          // it may have been on the site in an outage of the network, and has not been heard since
 	vanished time.Duration // from when it may hold doses; zero if it does not
 }
 
@@ -45,6 +48,8 @@ func (a *attendance) silent(now time.Duration) bool { return now-a.contact > los
 // An outage is the last time that the network failed while this server ran.
 type outage struct {
 	goesOn     bool
+	began      time.Duration
+	long       bool          // it, or an earlier one, lasted long enough for any phone to come and go
 	ended      time.Duration // zero if there has been none
 	lastReturn time.Duration // when a phone last got through that had been silent
 }
@@ -59,7 +64,8 @@ func (r *RollCall) attend(c *clients.Session) {
 	if !a.seen || a.silent(now) {
 		r.noteReturn(a)
 	}
-	a.stance, a.contact, a.seen, a.weighed = c.Stance, now, true, false
+	a.stance, a.opened = c.Presence.Stance, c.Presence.Opened
+	a.contact, a.seen, a.weighed, a.onSite = now, true, false, false
 	a.ward, a.writes = c.Client.Member.Ward, c.Client.Member.Role.Writes()
 	if a.stance != wire.InUse || c.Client.Current.Mono >= a.vanished {
 		a.vanished = 0
@@ -70,7 +76,7 @@ func (r *RollCall) noteReturn(back *attendance) {
 	now := r.clock.Now.Mono
 	back.returned, r.outage.lastReturn = now, now
 	if r.outage.goesOn {
-		r.outage.goesOn, r.outage.ended = false, now
+		r.endOutage()
 	}
 	if back.vanished == 0 {
 		return
@@ -109,7 +115,7 @@ func (r *RollCall) WatchSilences() {
 		}
 	}
 	if n := r.lostTogether(lost); n > 1 && heard == 0 || n >= leastLost && n > lasting {
-		r.outage.goesOn = true
+		r.beginOutage()
 	}
 }
 
@@ -131,13 +137,15 @@ func (r *RollCall) lostTogether(lost []*attendance) (n int) {
 }
 
 // Silences lists the phones that may hold doses which this server lacks, given the result of a Call.
-func (r *RollCall) Silences(roll Result) []silence.Silence {
+// heardBefore says when an earlier server last heard a line, if that is known.
+func (r *RollCall) Silences(roll Result, heardBefore func(line event.PhoneID) time.Time) []silence.Silence {
 	now := r.clock.Now.Mono
 	until := r.siteTime(now.Truncate(timeStep) + timeStep)
 	var all []silence.Silence
 	var ended int64 // the last outage that some phone has not been heard since
+	termOrOutage := r.siteTime(max(now-r.terms.Age(), r.outage.ended))
 	if len(roll.Unheard) > 0 {
-		ended = r.siteTime(max(now-r.terms.Age(), r.outage.ended))
+		ended = termOrOutage
 	}
 	for _, h := range r.clients.All {
 		a := r.attendances.Of(h)
@@ -147,9 +155,13 @@ func (r *RollCall) Silences(roll Result) []silence.Silence {
 		if a.contact < r.outage.ended {
 			ended = max(ended, r.siteTime(r.outage.ended))
 		}
-		if a.vanished != 0 && a.writes {
-			all = append(all, silence.Silence{Phone: h.Member.Phone, Ward: a.ward, Knew: r.siteTime(max(a.vanished, r.outage.ended)), Until: until})
+		if a.writes && (a.vanished != 0 || a.onSite && now-r.outage.ended > staysAwayAfter) {
+			knew := r.siteTime(max(a.vanished, r.outage.ended))
+			all = append(all, silence.Silence{Phone: h.Member.Phone, Ward: a.ward, Opened: a.opened, Knew: knew, Until: until})
 		}
+	}
+	for _, m := range r.leftInServersOutage(heardBefore) {
+		all = append(all, silence.Silence{Phone: m.Phone, Ward: m.Ward, Knew: termOrOutage, Until: until})
 	}
 	if r.outage.goesOn {
 		ended = until

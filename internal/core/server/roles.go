@@ -71,7 +71,7 @@ func (s *Server) refuseForbidden(b *sequencer.Batch) {
 // None is logged here: a phone fetches charts that nobody opens, and logs for itself what its user reads.
 func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	switch m.(type) {
-	case *wire.AskChart, *wire.AskCharts, *wire.AskList, *wire.AskStamped:
+	case *wire.AskChart, *wire.AskCharts, *wire.AskList, *wire.AskStamped, *wire.AskRoll:
 		return role.Reads(), true
 	case *wire.Submit:
 		return true, true // refuseForbidden judges each write, since some may be from before a change of role

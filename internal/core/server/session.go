@@ -108,7 +108,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.pong(c)
 		s.pollRevoked(c)
 	case *wire.Presence:
-		c.Stance = m.Stance
+		c.Presence = *m
 		if m.Last {
 			s.sendNow(c, m)
 		}
@@ -154,6 +154,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onAskCharts(c, m)
 	case *wire.AskStamped:
 		return s.onAskStamped(c, m)
+	case *wire.AskRoll:
+		s.onAskRoll(c, m)
 	case *wire.AskList:
 		s.reads.lister.Ask(c, m)
 	case *wire.LogHeld, *wire.LogSegments, *wire.Accesses:

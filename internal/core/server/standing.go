@@ -2,9 +2,11 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
 
@@ -88,7 +90,11 @@ func (s *Server) shown(standing Standing) Standing {
 
 // silences is all that may hide a dose from a chart: silent phones, records that await review, and skipped writes.
 func (s *Server) silences(roll rollcall.Result) []silence.Silence {
-	all := append(s.roll.Silences(roll), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
+	heardBefore := func(line event.PhoneID) time.Time {
+		at, _ := s.checkpoints.LastContact(line)
+		return at
+	}
+	all := append(s.roll.Silences(roll, heardBefore), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
 	if !s.working() {
 		all = append(all, s.history.SkippedDoses()...)
 	}

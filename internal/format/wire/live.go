@@ -20,10 +20,11 @@ func init() {
 
 // Limits on the live view's messages.
 const (
-	MaxTopics = 8192 // in any list, and in one subscription
-	MaxMarks  = 48   // of one topic
-	MaxHeard  = 8192 // phones in any list
-	MaxPosted = 64   // ranges in a Heard
+	MaxTopics  = 8192 // in any list, and in one subscription
+	MaxMarks   = 48   // of one topic
+	MaxHeard   = 8192 // phones in any list
+	MaxPosted  = 64   // ranges in a Heard
+	MaxOutside = 4096
 )
 
 // Watch makes, changes or renews a subscription. It is answered at once, with Posts.
@@ -86,6 +87,14 @@ type PostsNews struct {
 	Heard []Heard
 	// Unposted is the last of that position among all the phones that the sender has heard, of any ward.
 	Unposted event.Position
+	Outside  []Outside
+}
+
+// Outside says that a server had a record from the API, which nobody can post.
+type Outside struct {
+	_        struct{} `cbor:",toarray"`
+	Topic    post.Topic
+	Position event.Position // of the topic's last
 }
 
 // Heard says that the sender has had all that a phone had posted by some moment.
@@ -95,7 +104,8 @@ type Heard struct {
 	Age   int64 // of that moment, in seconds, rounded up
 	// Unposted is the last position of the phone's writes that a server has made safe, and that it does not post.
 	Unposted event.Position
-	Posted   stretch.Ranges // the writes that it has dealt with; only hubs and the phone itself are told
+	Posted   stretch.Ranges  // the writes that it has dealt with; only hubs and the phone itself are told
+	Word     post.SignedWord // its latest; empty if that has been sent under this subscription
 }
 
 // NextPosts asks for more of a backlog.

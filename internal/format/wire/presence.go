@@ -1,5 +1,7 @@
 package wire
 
+import "lifeboat/internal/model/silence"
+
 // A Stance is what a phone's silence would mean, if it began now.
 type Stance uint8
 
@@ -10,12 +12,13 @@ const (
 	Away                 // it is not in use, and may sleep or leave with no further word
 )
 
-// Presence tells a server that a phone's stance has changed.
+// Presence tells a server that a phone's stance has changed, or the charts that it has opened.
 type Presence struct {
 	_      struct{} `cbor:",toarray"`
 	Stance Stance
 	// Last says that the phone is stopping. It waits a moment for the server to send the message back.
-	Last bool
+	Last   bool
+	Opened silence.Opened
 }
 
 func (*Presence) kind() byte { return 230 }

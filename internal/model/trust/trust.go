@@ -38,6 +38,7 @@ const (
 	ForKeyRequest   Purpose = "lifeboat 1 key request\n"
 	ForHubSeed      Purpose = "lifeboat 1 hub seed\n"
 	ForPost         Purpose = "lifeboat 1 post\n"
+	ForWord         Purpose = "lifeboat 1 word\n"
 )
 
 // A Secret is an Ed25519 private key.

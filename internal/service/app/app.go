@@ -75,7 +75,8 @@ type App struct {
 	others       otherWards
 	answers      map[event.Entity]*answer // the server's word on the charts that were asked for
 	open         opened
-	version      int // changes whenever a screen may have to
+	visits       []visit // the oldest first
+	version      int     // changes whenever a screen may have to
 	pace         pace
 	listed       listed
 	behind       behind

@@ -177,6 +177,6 @@ func (a *App) takeChart(chart phone.Chart) {
 	if asked := a.answers[chart.Entity]; asked != nil && chart.Recent > 0 {
 		asked.standing = chart.Standing
 		asked.mayLack, asked.unsent, asked.unsentThen = chart.MayLack, chart.Unsent, a.listed.unsent
-		asked.heard = time.Now()
+		asked.heard, asked.through = time.Now(), chart.Through
 	}
 }

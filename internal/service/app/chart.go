@@ -63,6 +63,7 @@ func (a *App) chart(q Query) Chart {
 		a.noticeOvertaken(p.Chains)
 		a.subscribeIfServerless()
 	}
+	a.noteVisit(a.open.patient)
 	a.fetch(a.open.entities)
 	chart := a.trim(*a.open.patient, q.Lines)
 	chart.Drawing = a.draw(q)

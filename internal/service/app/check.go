@@ -38,6 +38,7 @@ type check struct {
 
 	question live.Question // zero until a hub has been asked
 	answered bool          // what the hub had was on the charts before this try began
+	roll     roll
 }
 
 // checked tries a check until it lacks nothing that is on its way, or its patience is gone.

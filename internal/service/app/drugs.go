@@ -80,6 +80,8 @@ func (c *check) doubtsOfColleagues(w event.Write, who clinic.Summary) []phrase.P
 		return []phrase.Phrase{dosesNotGathered}
 	case len(doubt.Silences) > 0 && c.mayBeOnUnheardPhone(draft, who.Key, doubt):
 		return []phrase.Phrase{phoneUnheard + " " + mayHaveGiven}
+	default:
+		return phrase.Said(c.callRoll(who, engine))
 	}
 	return nil
 }
@@ -99,15 +101,21 @@ func (c *check) renewList(engine phone.Status) {
 }
 
 // mayBeOnUnheardPhone reports whether a dose's order, or another of its drug, is in doubt until a silent phone is heard.
+// If there is no such order, it reports whether that phone could have given the drug without one.
 func (a *App) mayBeOnUnheardPhone(dose *record.Record, patient string, doubt record.Doubt) bool {
 	table, err := a.drugTable()
 	if err != nil {
 		return true
 	}
 	p, _ := a.site().Patient(patient) // reading the chart cache cannot fail
-	return slices.ContainsFunc(p.Orders, func(o drugs.Order) bool {
-		return o.MayBeOnUnheardPhone(p.Narrowed(doubt)) && (o.ID == drugs.OrderOf(dose) || table.Finds(o.Drug, dose.Field("drug")))
+	doubt = p.Narrowed(doubt)
+	orders := slices.DeleteFunc(slices.Clone(p.Orders), func(o drugs.Order) bool {
+		return !o.Open() || o.ID != drugs.OrderOf(dose) && !table.Finds(o.Drug, dose.Field("drug"))
 	})
+	if len(orders) == 0 {
+		return drugs.MayBeUnordered(p.Timeline, doubt)
+	}
+	return slices.ContainsFunc(orders, func(o drugs.Order) bool { return o.MayBeOnUnheardPhone(doubt) })
 }
 
 func (a *App) drugTable() (*drugs.Table, error) {

@@ -37,8 +37,9 @@ type answer struct {
 	heard      time.Time
 	standing   string // the chart's own; empty until it has come
 	mayLack    bool
-	unsent     bool   // as in wire.Chart
-	unsentThen uint64 // as in the last wire.List before it came
+	through    event.Position // as in wire.Chart
+	unsent     bool           // as in wire.Chart
+	unsentThen uint64         // as in the last wire.List before it came
 }
 
 // fetch completes the charts that staff have open.
@@ -57,6 +58,19 @@ func (a *App) fetch(entities []event.Entity) {
 
 // ask asks the server for a chart, unless it was asked within a period or its last answer still holds, which it reports.
 func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration) (final bool) {
+	last := a.answerOn(entity, engine)
+	// The site can fall short and be whole again between two syncs, so a doubt that no sync has shown may be over.
+	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsentThen != a.listed.unsent
+	final = last.standing != "" && !passing && a.listed.fresh() &&
+		!a.files().Card(entity).Owed && !a.files().Behind(entity)
+	if !final {
+		a.request(entity, engine, period)
+	}
+	return final
+}
+
+// answerOn is a blank one if the server has given none since its term or the site's standing changed.
+func (a *App) answerOn(entity event.Entity, engine phone.Status) *answer {
 	last := a.answers[entity]
 	if last == nil || last.term != engine.Term || last.site != engine.Standing {
 		if len(a.answers) >= maxAnswers {
@@ -65,16 +79,16 @@ func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration
 		last = &answer{term: engine.Term, site: engine.Standing}
 		a.answers[entity] = last
 	}
-	// The site can fall short and be whole again between two syncs, so a doubt that no sync has shown may be over.
-	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsentThen != a.listed.unsent
-	final = last.standing != "" && !passing && a.listed.fresh() &&
-		!a.files().Card(entity).Owed && !a.files().Behind(entity)
-	if !final && time.Since(last.asked) >= period {
+	return last
+}
+
+// request asks the server for a chart, unless it was asked within a period.
+func (a *App) request(entity event.Entity, engine phone.Status, period time.Duration) {
+	if last := a.answerOn(entity, engine); time.Since(last.asked) >= period {
 		last.asked = time.Now()
 		request := &wire.AskChart{Entity: entity, Have: a.files().Have(entity), Recent: a.files().Recent()}
 		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(request) })
 	}
-	return final
 }
 
 // judge gives the standing of one chart, and whether the server has vouched that every entry of it is named here.

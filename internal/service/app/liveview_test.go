@@ -57,8 +57,12 @@ func (w *darkWard) reopen(a *offline) {
 }
 
 func (a offline) warningsOf(dose string) string {
-	draft := fmt.Sprintf(`{"write":{"type":"patient","key":"P-1","kind":"drug_dose",%s},"now":%d}`, dose, now())
-	return strings.Join(english.Each(ask[[]phrase.Phrase](a, "warnings", draft)), " | ")
+	return strings.Join(english.Each(a.warningsOn("P-1", dose)), " | ")
+}
+
+func (a offline) warningsOn(key, dose string) []phrase.Phrase {
+	draft := fmt.Sprintf(`{"write":{"type":"patient","key":%q,"kind":"drug_dose",%s},"now":%d}`, key, dose, a.siteNow())
+	return ask[[]phrase.Phrase](a, "warnings", draft)
 }
 
 // wantDue checks how the morphine stands on a phone, and whom it names as unheard.

@@ -11,18 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
-	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/english"
 )
 
@@ -36,13 +31,17 @@ type radio struct {
 	links []transport.Link
 }
 
-func (r *radio) dial(ctx context.Context, url string) (link transport.Link, err error) {
+func (r *radio) dial(ctx context.Context, url string) (transport.Link, error) {
+	return r.through(ctx, r.site.dial, url)
+}
+
+func (r *radio) through(ctx context.Context, dial transport.Dialer, url string) (link transport.Link, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.off {
 		return nil, errors.New("out of reach")
 	}
-	if link, err = r.site.dial(ctx, url); err == nil {
+	if link, err = dial(ctx, url); err == nil {
 		r.links = append(r.links, link)
 	}
 	return link, err
@@ -72,10 +71,7 @@ func (s *testSite) fitRadio(a *offline) *radio {
 
 // dueOnServer says how a patient's first order stands for the server's own readers.
 func (s *testSite) dueOnServer(key string) string {
-	var view cases.View
-	s.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
-	site, _ := view.Site(nil).Within(view.Charts, clinic.Need{})
-	return must(site.Patient(key)).Orders[0].DueState
+	return s.ordersOnServer(key)[0].DueState
 }
 
 // wantEverywhere checks the morphine on bea's chart, board and form, and on the server.
@@ -280,7 +276,7 @@ func TestDoubtIsRareOnAnOrdinaryDay(t *testing.T) {
 			phones[i].use(time.Second, inPocket)
 			radios[i].setReach(i < 8)
 		}
-		var shown, doubted, served, doubtedOnServer int
+		var shown, doubted, served, doubtedOnServer, forms, warned int
 		for minute := range minutes {
 			var inHand []offline
 			for i, a := range phones[:8] {
@@ -305,8 +301,18 @@ func TestDoubtIsRareOnAnOrdinaryDay(t *testing.T) {
 					doubtedOnServer++
 				}
 			}
+			for _, a := range inHand {
+				for _, key := range a.boardKeys() {
+					if ask[Status](a, "status", "null").Online {
+						forms, warned = forms+1, warned+min(len(a.warningsOn(key, morphineDose)), 1)
+					}
+				}
+			}
 		}
-		t.Logf("in doubt: %d of %d on boards, and %d of %d on the server", doubted, shown, doubtedOnServer, served)
+		t.Logf("in doubt: %d of %d on boards, %d of %d on the server, and %d of %d on forms", doubted, shown, doubtedOnServer, served, warned, forms)
+		if warned > doubted {
+			t.Error("forms warn of doses that boards do not doubt")
+		}
 		if shown == 0 || (doubted+doubtedOnServer)*100 >= shown+served {
 			t.Error("that is not under 1%")
 		}
@@ -338,31 +344,6 @@ func TestAnAppThatWasClosedSaysThatItLacksADoseFromTheAPI(t *testing.T) {
 		w.amal.wantDue(drugs.DueYes)
 		w.bea.wantDue(drugs.DueUnknown)
 	})
-}
-
-func TestADoseFormKnowsAtOnceThatAPhoneHasLeftReach(t *testing.T) {
-	var warning string
-	inWard(t, func(_ *testing.T, w *darkWard) {
-		w.fitRadio(&w.amal).setReach(false)
-		w.amal.write("P-1", "drug_dose", morphineDose)
-		w.work(5 * time.Second)
-		warning = w.bea.warningsOf(morphineDose)
-	})
-	knownbug.Expect(t, "R4", warning != "", "a second dose draws no warning")
-}
-
-func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
-	var order drugs.Order
-	inWard(t, func(_ *testing.T, w *darkWard) {
-		w.hub.Do(func(p *phone.Phone, _ clock.Now) {
-			p.Mesh().View().Topics = func(*event.Event) []post.Topic { return nil }
-		})
-		w.loseServer()
-		w.amal.write("P-1", "drug_dose", morphineDose)
-		w.work(time.Minute)
-		order = w.bea.chartOf("P-1").Orders[0]
-	})
-	knownbug.Expect(t, "R30", order.LastDose != 0 || order.DueState != drugs.DueYes, "the dose is plainly due")
 }
 
 func TestADoseFormFetchesAFreshListBeforeItWarns(t *testing.T) {

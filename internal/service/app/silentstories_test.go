@@ -4,26 +4,44 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/english"
 )
 
-var silentStories = flag.Int("silent-stories", 8, "how many stories TestNoGivenDoseIsPlainlyDue draws")
+var (
+	silentStories    = flag.Int("silent-stories", 24, "how many stories TestNoGivenDoseIsPlainlyDue draws")
+	firstSilentStory = flag.Int("first-silent-story", 0, "the seed of the first")
+)
 
-// Nurses give doses while phones lose reach, are pocketed and restart, and the network and the server come and go.
-// Forty seconds after each step, no board has a given dose as plainly due. Once all is well, no other dose is in doubt.
+// Nurses and the API give doses among the faults of silentward_test.go, which come one to three at a time.
+//   - At once, a form for a second dose warns.
+//   - Forty seconds later, no board, chart or server has a given dose as plainly due, and no chart that lacks one says that
+//     nothing is missing.
+//   - No dose is called saved that its server has not got.
+//   - Once all is well, the server has every dose, and no other is in doubt.
+//
 // Nobody gives a dose on a phone that they took out of a pocket in a dead spot, since nothing can show that.
 func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
-	for seed := range *silentStories {
+	for seed := *firstSilentStory; seed < *firstSilentStory+*silentStories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				w, random := newSilentWard(t), rand.New(rand.NewPCG(uint64(seed), 0))
+				w := newSilentWard(t, rand.New(rand.NewPCG(uint64(seed), 0)))
 				for range 20 {
-					w.step(random.IntN(10), w.nurses[random.IntN(len(w.nurses))])
+					for range 1 + w.random.IntN(3) {
+						w.step()
+						w.pass(time.Duration(1+w.random.IntN(3)) * time.Second)
+					}
+					w.judgeForm()
 					w.pass(40 * time.Second)
 					w.judge(false)
 				}
@@ -34,109 +52,92 @@ func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
 	}
 }
 
-const silentPatients = 6
-
-type silentWard struct {
-	*testSite
-	nurses []*nurse
-	down   bool
-	given  int // so many patients have had their one dose, in order
-}
-
-type nurse struct {
-	offline
-	*radio
-	pocketed, outOfReach bool
-	unknowable           bool // the server's last word from her phone is that it was put away
-}
-
-func newSilentWard(t *testing.T) *silentWard {
-	w := &silentWard{testSite: newTestSite(t, 1024)}
-	for i := range 4 {
-		n := &nurse{offline: w.enrol(fmt.Sprint("nurse ", i), "A")}
-		n.radio = w.fitRadio(&n.offline)
-		w.nurses = append(w.nurses, n)
+// judgeForm has a nurse begin to give the last dose again.
+func (w *silentWard) judgeForm() {
+	n := w.anyNurse()
+	if len(w.doses) == 0 || n.pocketed {
+		return
 	}
-	for i := range silentPatients {
-		w.write(patient(fmt.Sprint("P-", i)), "register", `{"ward":"A"}`)
-		w.write(patient(fmt.Sprint("P-", i)), "drug_order", `{"drug":"morphine","dose":"5 mg","route":"IV","shape":"once"}`)
-	}
-	w.pass(20 * time.Second)
-	return w
-}
-
-func (w *silentWard) step(kind int, n *nurse) {
-	w.t.Log("step", kind, n.Host().Status().Self.Name)
-	switch kind {
-	case 0, 1:
-		n.outOfReach = !n.outOfReach
-	case 2:
-		n.pocketed = !n.pocketed
-	case 3:
-		n.Close()
-		n.App = must(Open(Config{Store: n.records, Cache: n.cache, Dial: n.dial, Origin: "https://site.test"}))
-		w.t.Cleanup(n.Close)
-	case 4:
-		cut := !n.outOfReach
-		for _, each := range w.nurses {
-			each.outOfReach = cut
-		}
-	case 5:
-		if w.down = !w.down; w.down {
-			w.stop()
-		} else {
-			w.start()
-		}
-	default:
-		if !n.pocketed && !n.unknowable && w.given < silentPatients {
-			n.write(fmt.Sprint("P-", w.given), "drug_dose", morphineDose)
-			w.given++
-		}
+	key := patientKey(len(w.doses) - 1)
+	if len(n.warningsOn(key, morphineDose)) == 0 {
+		w.t.Fatalf("%s's form: a second dose for %s draws no warning%s", n.name, key, n.account(key))
 	}
 }
 
-func (w *silentWard) pass(d time.Duration) {
-	for end := time.Now().Add(d); time.Now().Before(end); {
-		for _, n := range w.nurses {
-			n.setReach(!n.outOfReach)
-			n.use(250*time.Millisecond, fmt.Sprintf(`{"visible":%v}`, !n.pocketed))
-		}
-	}
-	for _, n := range w.nurses {
-		if w.down || serving(n.Host().Status()) {
-			n.unknowable = n.pocketed && !w.down
-		}
-	}
-}
+// A story is over long before any second dose is due.
+func soon(at int64) bool { return at < now()+time.Hour.Milliseconds() }
 
-func (w *silentWard) heal() {
-	if w.down {
-		w.down = false
-		w.start()
-	}
-	for _, n := range w.nurses {
-		n.pocketed, n.outOfReach = false, false
-	}
-	w.pass(time.Minute)
+func plainlyDue(orders []drugs.Order) bool {
+	return slices.ContainsFunc(orders, func(o drugs.Order) bool { return o.DueState == drugs.DueYes && soon(o.DueAt) })
 }
 
 func (w *silentWard) judge(healed bool) {
+	boards := map[*nurse][]Row{}
+	for _, n := range w.nurses {
+		boards[n] = ask[[]Row](n.offline, "board", "null")
+	}
 	for i := range silentPatients {
-		key, given := fmt.Sprint("P-", i), i < w.given
-		hold := func(who string, due bool) {
-			if given && due || healed && !given && !due {
-				w.t.Fatalf("%s: the dose of %s was given: %v, and is plainly due: %v", who, key, given, due)
-			}
+		key, given := patientKey(i), i < len(w.doses)
+		wrong := func(due bool) bool { return given && due || healed && !given && !due }
+		if !w.down && (given || healed) && wrong(plainlyDue(w.ordersOnServer(key))) {
+			w.t.Fatalf("the server: the dose of %s was given: %v, and is plainly due: %v", key, given, given)
 		}
-		if !w.down {
-			hold("the server", w.dueOnServer(key) == drugs.DueYes)
+		if healed && given && !w.serverHas(i) {
+			w.t.Fatalf("the dose of %s is lost", key)
 		}
 		for _, n := range w.nurses {
-			for _, row := range ask[[]Row](n.offline, "board", "null") {
-				if row.Key == key {
-					hold(n.Host().Status().Self.Name, len(row.Due) > 0)
-				}
+			due := slices.ContainsFunc(boards[n], func(r Row) bool { return r.Key == key && len(r.Due) > 0 && soon(r.Due[0].At) })
+			if wrong(due) {
+				w.t.Fatalf("%s's board: the dose of %s was given: %v, and is plainly due: %v%s", n.name, key, given, due, n.account(key))
 			}
 		}
 	}
+	if len(w.doses) > 0 {
+		w.judgeChart(w.anyNurse(), w.random.IntN(len(w.doses)))
+		w.judgeChart(w.anyNurse(), len(w.doses)-1)
+	}
+}
+
+func (w *silentWard) judgeChart(n *nurse, i int) {
+	key, dose := patientKey(i), w.doses[i]
+	chart := n.lockedChart(Query{Key: key, Lines: 10})
+	n.mu.Lock()
+	shown := n.open.shown[dose]
+	n.mu.Unlock()
+	switch {
+	case plainlyDue(chart.Orders):
+		w.t.Fatalf("%s's chart: the dose of %s was given, and is plainly due%s", n.name, key, n.account(key))
+	case chart.Complete && !shown:
+		w.t.Fatalf("%s's chart lacks the dose of %s, and is called complete%s", n.name, key, n.account(key))
+	case chart.States[dose] == event.Safe && !w.down && !w.rebuilt && !w.serverHas(i):
+		w.t.Fatalf("%s's chart calls the dose of %s saved, and the server has not got it", n.name, key)
+	}
+}
+
+func (s *testSite) ordersOnServer(key string) []drugs.Order {
+	var view cases.View
+	s.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
+	site, _ := view.Site(nil).Within(view.Charts, clinic.Need{})
+	return must(site.Patient(key)).Orders
+}
+
+func (w *silentWard) serverHas(i int) (has bool) {
+	w.do(func(srv *server.Server) {
+		has = slices.ContainsFunc(must(srv.Charts()(patient(patientKey(i)), nil)), func(e event.Entry) bool { return e.ID == w.doses[i] })
+	})
+	return has
+}
+
+// account describes a chart, for a failure.
+func (n *nurse) account(key string) string {
+	chart := n.lockedChart(Query{Key: key, Lines: 10})
+	text := fmt.Sprintf("\nher clock is %+v, and her chart says: %s", n.App.clock(n.Host().Status()), english.Of(chart.Lacks))
+	for _, o := range chart.Orders {
+		text += fmt.Sprintf("\nan order (%s) is due: %s %s", o.Shape, o.DueState, o.UnknownWhy)
+	}
+	for _, r := range chart.Timeline {
+		text += fmt.Sprintf("\n%s at %v, dated %d s ago; wrong clock: %v, circumstances: %x",
+			r.Kind, r.Position, (now()-r.Time)/1000, r.WrongClock, r.Entry.Fields.Get(event.TagCircumstances))
+	}
+	return text
 }

@@ -38,10 +38,12 @@ type testSite struct {
 	store     *memstore.Store
 	fileCache *memstore.FileCache
 	hubs      testHubs
+	queue     int // how many messages a link holds
 
 	mu     sync.Mutex
 	server *server.Server // nil while it is down
 	links  map[server.Conn]pipe.End
+	cut    bool // the server runs, and nothing can reach it
 	last   server.Conn
 	writes int
 	sent   map[string]int // bytes, by the type of message
@@ -66,7 +68,7 @@ func must[T any](v T, err error) T {
 func newTestSite(t *testing.T, pageSize int) *testSite {
 	root := must(trust.NewSecret(rand.Reader))
 	identity := must(trust.NewServer(root, "test", 0, rand.Reader))
-	s := &testSite{t: t, root: root, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}}
+	s := &testSite{t: t, root: root, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}, queue: 1 << 14}
 	s.cfg = server.Config{
 		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: record.EssentialKinds,
 		Care: clinic.Care{}, HandoverKeys: []*ecdh.PrivateKey{must(ecdh.X25519().GenerateKey(rand.Reader))},
@@ -101,6 +103,17 @@ func (s *testSite) stop() {
 		link.Close()
 	}
 	s.server = nil
+}
+
+// setCable joins the server to the network, or parts them.
+func (s *testSite) setCable(whole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cut = !whole; s.cut {
+		for _, link := range s.links {
+			link.Close()
+		}
+	}
 }
 
 // replace destroys the server, and starts a blank one.
@@ -155,9 +168,12 @@ func (s *testSite) bytesSent(like wire.Message) (bytes int) {
 }
 
 func (s *testSite) dial(context.Context, string) (transport.Link, error) {
-	near, far := pipe.New(s.t.Context(), 1<<14)
+	near, far := pipe.New(s.t.Context(), s.queue)
 	var conn server.Conn
 	s.do(func(srv *server.Server) {
+		if s.cut {
+			return
+		}
 		s.last++
 		conn = s.last
 		s.links[conn] = far

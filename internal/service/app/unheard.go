@@ -53,6 +53,9 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 	if !assured || slices.ContainsFunc(chains, func(chain event.Entity) bool { return a.partial(chain, false) }) {
 		b.partial = notAllPosts
 	}
+	if slices.ContainsFunc(chains, a.lacksOutside) {
+		b.partial = notAllPosts
+	}
 	a.view(func(v *live.View) {
 		for _, chain := range chains {
 			for _, topic := range topics.Care(chain) {
@@ -67,6 +70,16 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 	b.partial = cmp.Or(a.missedSaved(engine), b.partial)
 	b.unheard = a.unheardIn(a.wardsOf(chains), engine, a.visitorsOf(chains)...)
 	return b
+}
+
+// lacksOutside reports whether another phone holds a record of a chart from the API, which this app has not got.
+func (a *App) lacksOutside(chain event.Entity) bool {
+	return slices.ContainsFunc(topics.Care(chain), func(topic post.Topic) bool {
+		var at event.Position
+		a.view(func(v *live.View) { at = v.Outside(topic) })
+		has := func(e event.Entry) bool { return e.Position == at && e.Body != nil }
+		return at.Seq != 0 && !a.files().HasPassed(at) && !slices.ContainsFunc(a.files().History(chain), has)
+	})
 }
 
 // missedSaved says so if the server saved records after this app's last sync, which no hub can give it.
@@ -100,10 +113,11 @@ func (a *App) wardsOf(chains []event.Entity) (wards []string) {
 	return wards
 }
 
-// visitorsOf gives the phones, of any ward, that have lately recorded care of a patient on the board.
+// visitorsOf gives the phones, of any ward, that have lately recorded care of a patient on the board, or opened their chart.
 func (a *App) visitorsOf(chains []event.Entity) (phones []event.PhoneID) {
-	siteNow := a.siteNow()
+	siteNow, doses := a.siteNow(), map[post.Topic]bool{}
 	for _, chain := range chains {
+		doses[topics.Doses(chain)] = true
 		if p := a.board.Lines[chain].Patient; p != nil {
 			for phone := range p.Attendants.Phones {
 				if p.Attendants.AttendedBy(phone, siteNow) {
@@ -112,6 +126,7 @@ func (a *App) visitorsOf(chains []event.Entity) (phones []event.PhoneID) {
 			}
 		}
 	}
+	a.view(func(v *live.View) { phones = append(phones, v.Openers(func(t post.Topic) bool { return doses[t] })...) })
 	return phones
 }
 

@@ -70,7 +70,10 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		return status, false, errNotJoined
 	}
 	until := time.Now().Add(stint)
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { p.SetShown(on.Visible) })
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		p.SetShown(on.Visible)
+		p.SetOpened(a.visited())
+	})
 	engine := a.host.Status()
 	if engine.Self.Revoked {
 		erased := a.eraseCharts()

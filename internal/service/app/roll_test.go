@@ -1,0 +1,209 @@
+package app
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/topics"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/host/transport"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
+)
+
+// fitWiFi is fitRadio, for a phone that reaches hubs by the same radio.
+func (s *testSite) fitWiFi(a *offline) *radio {
+	a.Close()
+	r := &radio{site: s}
+	a.App = must(Open(Config{Store: a.records, Cache: a.cache, Dial: r.dial, DialHub: r.dialHub, Origin: "https://site.test"}))
+	s.t.Cleanup(a.Close)
+	a.use(10*time.Second, onScreen)
+	return r
+}
+
+func (r *radio) dialHub(ctx context.Context, url string) (transport.Link, error) {
+	return r.through(ctx, r.site.hubs.dial, url)
+}
+
+// withAndWithoutServer runs a test twice, with a radio in amal's phone.
+func withAndWithoutServer(t *testing.T, test func(*testing.T, *darkWard, *radio)) {
+	for _, name := range []string{"served", "no server"} {
+		t.Run(name, func(t *testing.T) {
+			inWard(t, func(t *testing.T, w *darkWard) {
+				radio := w.fitWiFi(&w.amal)
+				if w.work(30 * time.Second); name != "served" {
+					w.loseServer()
+					w.work(30 * time.Second)
+				}
+				test(t, w, radio)
+			})
+		})
+	}
+}
+
+func TestADoseFormKnowsAtOnceThatAPhoneHasLeftReach(t *testing.T) {
+	withAndWithoutServer(t, func(t *testing.T, w *darkWard, amals *radio) {
+		began := time.Now()
+		if got := w.bea.warningsOf(morphineDose); got != "" || time.Since(began) > time.Second/2 {
+			t.Errorf("with all in reach, the dose draws %q after %v", got, time.Since(began))
+		}
+		amals.setReach(false)
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		for began = time.Now(); time.Since(began) < time.Minute; w.work(time.Second) {
+			if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "Ask before you give it") {
+				t.Fatalf("after %v, a second dose draws %q", time.Since(began), got)
+			}
+		}
+	})
+}
+
+func TestADoseFormKnowsOfADoseThatWasRecordedAMomentAgo(t *testing.T) {
+	withAndWithoutServer(t, func(t *testing.T, w *darkWard, _ *radio) {
+		w.bea.wantDue(drugs.DueYes)
+		w.work(time.Second)
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "amal") || strings.Contains(got, "No word") {
+			t.Errorf("a second dose draws %q", got)
+		}
+	})
+}
+
+func TestADoseFormDoesNotWaitForAPhoneThatWasPutAway(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		radio := w.fitRadio(&w.amal)
+		w.work(10 * time.Second)
+		w.amal.use(time.Second, inPocket)
+		radio.setReach(false)
+		if got := w.bea.warningsOf(morphineDose); got != "" {
+			t.Errorf("the dose draws %q", got)
+		}
+	})
+}
+
+func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
+	for _, opensLate := range []bool{false, true} {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
+			w.amal.write("P-2", "drug_order", morphineOrder)
+			w.hub.Do(func(p *phone.Phone, _ clock.Now) {
+				p.Mesh().View().Topics = func(e *event.Event) []post.Topic {
+					if strings.Contains(string(e.Body), "morphine") {
+						return nil
+					}
+					return topics.Of(e)
+				}
+			})
+			w.work(time.Minute)
+			w.loseServer()
+			w.amal.write("P-1", "drug_dose", morphineDose)
+			w.amal.write("P-1", "drug_dose", cefazolinDose) // which is passed on
+			if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "Ask before you give it") {
+				t.Errorf("a second dose draws %q", got)
+			}
+			if opensLate {
+				w.reopen(&w.amal)
+				w.reopen(&w.bea)
+			}
+			w.work(time.Minute)
+			w.bea.wantDue(drugs.DueUnknown)
+			if got := w.bea.chartOf("P-2").Orders[0].DueState; got != drugs.DueYes {
+				t.Errorf("on another chart, due is %q", got)
+			}
+		})
+	}
+}
+
+func TestAnotherWardsPhoneThatHadOpenedTheChartMustBeHeard(t *testing.T) {
+	for _, served := range []bool{true, false} {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			chen := w.enrol("chen", "theatre")
+			radio := w.fitWiFi(&chen)
+			if useAll(time.Minute, w.amal, w.bea, chen); !served {
+				w.stop()
+			}
+			useAll(time.Minute, w.amal, w.bea, chen)
+			chen.chartOf("P-1")
+			useAll(time.Second, w.amal, w.bea, chen)
+			w.bea.wantDue(drugs.DueYes)
+			radio.setReach(false)
+			chen.write("P-1", "drug_dose", morphineDose)
+			if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "No word from chen") {
+				t.Errorf("served: %v; a second dose draws %q", served, got)
+			}
+			w.work(40 * time.Second)
+			w.bea.wantOnBoard(0, 1)
+			if served {
+				w.wantEverywhere(drugs.DueUnknown)
+			}
+		})
+	}
+}
+
+func TestADoseThatTheAPISavedAsTheServerDiedIsNotPlainlyDue(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
+		w.amal.write("P-2", "drug_order", morphineOrder)
+		radio := w.fitWiFi(&w.bea)
+		w.work(time.Minute)
+		radio.setReach(false)
+		w.write(patient("P-1"), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
+		w.work(time.Second)
+		w.stop()
+		radio.setReach(true)
+		w.work(time.Minute)
+		w.bea.wantDue(drugs.DueUnknown)
+		w.bea.wantOnBoard(0, 1)
+		if w.amal.wantDue(drugs.DueYes).Orders[0].LastDose == 0 || w.bea.chartOf("P-2").Orders[0].DueState != drugs.DueYes {
+			t.Error("the phone that has the dose does not show it, or another chart is in doubt")
+		}
+	})
+}
+
+func TestADoseUnderNoOrderIsAskedAboutWhileAPhoneHasJustBeenLost(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.fitRadio(&w.amal).setReach(false)
+		w.amal.write("P-1", "drug_dose", cefazolinDose)
+		for _, doubted := range []bool{true, false} {
+			w.bea.use(time.Minute, onScreen)
+			if got := w.bea.warningsOf(cefazolinDose); strings.Contains(got, "Ask before you give it") != doubted {
+				t.Errorf("a second dose draws %q", got)
+			}
+			if doubted {
+				w.amal.Close()
+				time.Sleep(4 * time.Hour)
+			}
+		}
+	})
+}
+
+// The order's next dose is due nearly four hours after the outage. Amal's phone is not heard again.
+func TestAPhoneThatLeftInAnOutageMayHoldADoseThatWasFarTooEarly(t *testing.T) {
+	for _, wentHomeBefore := range []bool{false, true} {
+		inWard(t, func(_ *testing.T, w *darkWard) {
+			w.cfg.Dealer = unlock.NewDealer([32]byte{1})
+			w.replace()
+			w.work(time.Minute)
+			w.startHub("store", "office")
+			want := drugs.DueUnknown
+			if wentHomeBefore {
+				want = drugs.DueYes
+				w.amal.Close()
+				time.Sleep(150 * time.Minute)
+			}
+			w.bea.write("P-1", "drug_dose", morphineDose)
+			time.Sleep(3 * time.Minute)
+			w.stop()
+			w.amal.Close()
+			time.Sleep(time.Minute)
+			w.start()
+			time.Sleep(130 * time.Minute)
+			w.bea.use(time.Minute, onScreen)
+			w.wantEverywhere(want)
+		})
+	}
+}

@@ -1,0 +1,245 @@
+package app
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const silentPatients = 8
+
+// A silentWard is where the stories of TestNoGivenDoseIsPlainlyDue are played. Half of them have a hub.
+type silentWard struct {
+	*testSite
+	random       *rand.Rand
+	nurses       []*nurse // who have not left
+	down         bool
+	rebuilt      bool
+	serversClock wrongClock
+	doses        []event.ID // so many patients have had their first, in order
+}
+
+type nurse struct {
+	offline
+	*radio
+	name                            string
+	clock                           wrongClock
+	pocketed, outOfReach, readsFail bool
+	unknowable                      bool // the server's last word from her phone is that it was put away
+}
+
+// A wrongClock is how many milliseconds a device's calendar is fast.
+type wrongClock struct{ atomic.Int64 }
+
+func (c *wrongClock) source() clock.Source {
+	right := clock.System()
+	return func() clock.Now {
+		now := right()
+		now.Wall += c.Load()
+		return now
+	}
+}
+
+func patientKey(i int) string { return fmt.Sprint("P-", i) }
+
+func newSilentWard(t *testing.T, random *rand.Rand) *silentWard {
+	time.Sleep(25 * 365 * 24 * time.Hour) // a bubble begins in 2000, which is the date of a clock that was reset
+	w := &silentWard{testSite: newTestSite(t, 1024), random: random}
+	w.stop()
+	w.mu.Lock()
+	w.clock, w.queue = w.serversClock.source(), 1<<9
+	w.mu.Unlock()
+	w.start()
+	time.Sleep(10 * time.Second)
+	if random.IntN(2) == 0 {
+		t.Log("there is a hub")
+		w.startHub("desk", "office")
+	}
+	for i := range 4 {
+		n := &nurse{name: fmt.Sprint("nurse ", i), radio: &radio{site: w.testSite}}
+		n.offline = w.enrol(n.name, "A")
+		w.restart(n)
+		w.nurses = append(w.nurses, n)
+	}
+	for i := range silentPatients {
+		shape := []string{`"shape":"once"`, `"every_h":4`}[random.IntN(2)]
+		w.write(patient(patientKey(i)), "register", `{"ward":"A"}`)
+		w.write(patient(patientKey(i)), "drug_order", `{"drug":"morphine","dose":"5 mg","route":"IV",`+shape+`}`)
+	}
+	w.pass(30 * time.Second)
+	return w
+}
+
+func (w *silentWard) anyNurse() *nurse { return w.nurses[w.random.IntN(len(w.nurses))] }
+
+type silentStep struct {
+	name   string
+	weight int
+	play   func(*silentWard, *nurse)
+}
+
+var silentSteps = []silentStep{
+	{"gives a dose", 10, (*silentWard).giveDose},
+	{"sees the API give a dose", 2, (*silentWard).giveOutsideDose},
+	{"walks into or out of a dead spot", 6, func(_ *silentWard, n *nurse) { n.outOfReach = !n.outOfReach }},
+	{"puts her phone away, or takes it out", 3, func(_ *silentWard, n *nurse) { n.pocketed = !n.pocketed }},
+	{"restarts her app", 2, (*silentWard).restart},
+	{"loses power", 1, (*silentWard).cutPower},
+	{"sees the Wi-Fi fail, or come back", 3, (*silentWard).toggleWiFi},
+	{"sees the server's cable cut, or mended", 2, func(w *silentWard, _ *nurse) { w.setCable(w.cut) }},
+	{"sees the server stop, or start", 3, (*silentWard).toggleServer},
+	{"sees the server replaced", 1, (*silentWard).replaceServer},
+	{"sees everything mended", 3, func(w *silentWard, _ *nurse) { w.mend() }},
+	{"leaves for good", 1, (*silentWard).leave},
+	{"has reads of her charts fail, or work", 1, func(_ *silentWard, n *nurse) { n.failReads(!n.readsFail) }},
+	{"has her clock changed", 1, (*silentWard).changeClock},
+}
+
+func (w *silentWard) step() {
+	var drawn []silentStep
+	for _, s := range silentSteps {
+		drawn = append(drawn, slices.Repeat([]silentStep{s}, s.weight)...)
+	}
+	s, n := drawn[w.random.IntN(len(drawn))], w.anyNurse()
+	s.play(w, n)
+	w.t.Logf("%s %s %s (pocketed %v, out of reach %v, reads fail %v; server down %v, cut off %v; %d doses)",
+		time.Now().Format(time.TimeOnly), n.name, s.name, n.pocketed, n.outOfReach, n.readsFail, w.down, w.cut, len(w.doses))
+}
+
+func (w *silentWard) giveDose(n *nurse) {
+	if !n.pocketed && !n.unknowable && len(w.doses) < silentPatients {
+		w.doses = append(w.doses, n.write(patientKey(len(w.doses)), "drug_dose", morphineDose))
+	}
+}
+
+// giveOutsideDose gives one only if there are phones enough to save it.
+func (w *silentWard) giveOutsideDose(*nurse) {
+	served := slices.DeleteFunc(slices.Clone(w.nurses), func(n *nurse) bool { return !serving(n.Host().Status()) })
+	if len(served) >= event.SafeCopies && len(w.doses) < silentPatients {
+		w.doses = append(w.doses, w.write(patient(patientKey(len(w.doses))), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`))
+	}
+}
+
+func (w *silentWard) restart(n *nurse) {
+	n.unknowable = n.unknowable || serving(n.Host().Status()) // until it has a link again
+	n.Close()
+	n.App = must(Open(Config{
+		Store: n.records, Cache: n.cache, Dial: n.dial, DialHub: n.dialHub, Clock: n.clock.source(), Origin: "https://site.test",
+	}))
+	w.t.Cleanup(n.Close)
+}
+
+func (w *silentWard) cutPower(n *nurse) {
+	n.setReach(false)
+	n.records, n.cache = n.records.Clone(), n.cache.Clone()
+	n.records.Crash(rand.New(rand.NewPCG(w.random.Uint64(), 0)))
+	n.failReads(n.readsFail)
+	w.restart(n)
+}
+
+func (w *silentWard) toggleWiFi(n *nurse) {
+	cut := !n.outOfReach
+	for _, each := range w.nurses {
+		each.outOfReach = cut
+	}
+}
+
+// toggleServer has one start in eight come with a slow clock.
+func (w *silentWard) toggleServer(*nurse) {
+	if w.down = !w.down; w.down {
+		w.stop()
+		return
+	}
+	if w.random.IntN(8) == 0 && !w.anyClockWrong() {
+		w.t.Log("the server's clock is slow")
+		w.serversClock.Store(-(3 * time.Hour).Milliseconds())
+	}
+	w.start()
+}
+
+func (w *silentWard) replaceServer(*nurse) {
+	w.down, w.rebuilt = false, true
+	w.replace()
+}
+
+// leave has the operator write off or revoke a phone that has nothing unsaved. Three nurses always stay.
+func (w *silentWard) leave(n *nurse) {
+	revoke := w.random.IntN(2) == 0
+	if len(w.nurses) == event.SafeCopies || len(n.outbox()) > 0 || !serving(n.Host().Status()) {
+		return
+	}
+	n.Close()
+	w.nurses = slices.DeleteFunc(w.nurses, func(other *nurse) bool { return other == n })
+	w.t.Log("she has gone; revoked:", revoke)
+	w.do(func(srv *server.Server) {
+		if revoke {
+			must(0, srv.Revoke(n.name))
+		} else {
+			must(0, srv.WriteOffPhone(n.name, true))
+		}
+	})
+}
+
+func (n *nurse) failReads(fail bool) {
+	n.readsFail = fail
+	n.cache.FailReads(func(string) bool { return fail })
+}
+
+// changeClock puts one clock wrong at a time, since two that agree can outvote a right one.
+func (w *silentWard) changeClock(n *nurse) {
+	by := []time.Duration{-25 * 365 * 24 * time.Hour, -5 * time.Hour, time.Hour}[w.random.IntN(3)]
+	if w.anyClockWrong() {
+		by = 0
+	}
+	w.t.Log("her clock is fast by", by)
+	n.clock.Store(by.Milliseconds())
+}
+
+func (w *silentWard) anyClockWrong() bool {
+	return w.serversClock.Load() != 0 || slices.ContainsFunc(w.nurses, func(n *nurse) bool { return n.clock.Load() != 0 })
+}
+
+// pass has each app work once a second.
+func (w *silentWard) pass(d time.Duration) {
+	for _, n := range w.nurses {
+		n.setReach(!n.outOfReach)
+	}
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		for _, n := range w.nurses {
+			for must(n.Work(Occasion{Visible: !n.pocketed})).Busy && time.Now().Before(end) {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(time.Second / time.Duration(len(w.nurses)))
+		}
+	}
+	synctest.Wait()
+	for _, n := range w.nurses {
+		if w.down || serving(n.Host().Status()) {
+			n.unknowable = n.pocketed && !w.down
+		}
+	}
+}
+
+func (w *silentWard) mend() {
+	if w.down {
+		w.toggleServer(nil)
+	}
+	w.setCable(true)
+	for _, n := range w.nurses {
+		n.pocketed, n.outOfReach = false, false
+		n.failReads(false)
+	}
+}
+
+func (w *silentWard) heal() {
+	w.mend()
+	w.pass(time.Minute)
+}
