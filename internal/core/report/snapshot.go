@@ -137,6 +137,9 @@ func (s *Snapshot) WithLent(read event.ChartReader) event.ChartReader {
 // Counted is the positions that no index names, and whose entities the list of gaps counts all the same.
 func (s *Snapshot) Counted() event.Spans { return s.guide.Counted() }
 
+// Extent is every position that is known to have been stamped.
+func (s *Snapshot) Extent() event.Spans { return s.extent }
+
 // WrittenOff is the positions that were given up for lost.
 func (s *Snapshot) WrittenOff() event.Spans { return s.writtenOff }
 

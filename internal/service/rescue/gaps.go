@@ -68,6 +68,7 @@ func (im *importer) findEarlierImport(ctx context.Context) error {
 		start, recorded = s.Roster().ImportStart(extent)
 		if recorded || len(s.Returned().FromStart().Intersect(extent)) > 0 {
 			snapshot = s.Snapshot()
+			snapshot.Sure = false // or a rebuild would hide some entries
 		}
 	})
 	if err == nil && snapshot != nil {
