@@ -13,7 +13,7 @@ import (
 
 // AmendingKinds are the records that change what else counts on a chart, or that say which key stands for it.
 // Stops and acknowledgements are among them, since a split takes a correction only where its target goes.
-// A referral's cover brings with it every copy, since one can strike another as a repeat.
+// A referral's cover brings with it every copy and FHIR dose, since one can strike another as a repeat.
 var AmendingKinds = append([]string{record.KindCorrection, record.KindMerge, record.KindSplit, record.KindRegister, record.KindOrder, record.KindAcknowledge, record.KindReferralReceived}, record.CustodyKinds...)
 
 // Amendments says what counts on the charts that are folded together: a family, a donation, or one chart of any other

@@ -52,20 +52,6 @@ func TestAnInfusionRunsAsFHIRLastReportedIt(t *testing.T) {
 	}
 }
 
-func TestADoseThatFHIRSendsAgainAsAnErrorIsRaisedUntilItIsCorrected(t *testing.T) {
-	s := clinictest.New()
-	s.Write(0, "P", "register", `{"admit":true}`)
-	order := s.Write(0, "P", "drug_order", `{"drug":"cefazolin","dose":"2 g"}`)
-	for _, status := range []string{"completed", "entered-in-error"} {
-		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","status":%q,"request":{"reference":"MedicationRequest/%s"}}`, status, order)
-	}
-	p := patient(t, s, "P")
-	equal(t, "alerts", len(p.Alerts), 1)
-	s.Write(1, "P", "correction", `{"target":%q}`, p.Doses[0].ID)
-	p = patient(t, s, "P")
-	equal(t, "the order and the alerts", []any{p.Orders[0].DueState, len(p.Alerts)}, []any{"yes", 0})
-}
-
 func TestABolusDoesNotHaltTheInfusionThatItIsGivenBeside(t *testing.T) {
 	for _, start := range []string{`"resourceType":"MedicationAdministration","id":"a","status":"in-progress"`, `"rate":"5 ml/h"`} {
 		s := clinictest.New()

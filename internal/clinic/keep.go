@@ -3,7 +3,6 @@ package clinic
 import (
 	"reflect"
 	"slices"
-	"time"
 
 	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/drugs"
@@ -11,9 +10,10 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Amends reports whether a kind is one of those that take earlier records off a chart.
-func Amends(kind string) bool {
-	return record.KindOf(kind) == record.KindCorrection || record.KindOf(kind) == record.KindSplit
+// Amends reports whether an event can take earlier records off a chart.
+func Amends(e *event.Event) bool {
+	kind := record.KindOf(e.Kind)
+	return kind == record.KindCorrection || kind == record.KindSplit || kind == record.KindDose && record.Draft(kind, e.Body).NotDone()
 }
 
 // Keep implements census.Care. A ward's own chart loses only old observations, so that it folds to the same state as
@@ -97,15 +97,7 @@ func alone(entity event.Entity, history []event.Entry) *Patient {
 
 // datedByDay reports whether an entry's time of care is a date alone. Its order among the others then depends on the
 // site's zone, which Keep does not know.
-func datedByDay(e event.Entry) bool {
-	r := record.RecordOf(&e)
-	inUTC := r.ReadTime()
-	if inUTC == 0 {
-		return false
-	}
-	r.Zone = time.FixedZone("", 1)
-	return r.ReadTime() != inUTC
-}
+func datedByDay(e event.Entry) bool { return record.NewRecord(&e).DatedByDay() }
 
 // keepLatestSignsInAnyZone also marks the latest of the readings that have a date alone, and the latest of the rest.
 func keepLatestSignsInAnyZone(entity event.Entity, history []event.Entry, keep []bool) {

@@ -25,17 +25,6 @@ func TestAWristbandThatMixesAlphabetsAlertsItsLookalike(t *testing.T) {
 	knownbug.Expect(t, "N600", len(patient(t, s, "MK-2").Alerts) > 0, "the Latin chart has no alert")
 }
 
-func TestADoseThatFHIRSendsAgainCountsOnce(t *testing.T) {
-	s := clinictest.New()
-	s.Write(0, "P", "register", `{"admit":true}`)
-	order := s.Write(0, "P", "drug_order", `{"drug":"paracetamol","dose":"1 g","shape":"as_needed","max_daily":"4 g"}`)
-	for _, status := range []string{"in-progress", "completed"} {
-		s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","status":%q,"order":%q}`, status, order)
-	}
-	counted := len(patient(t, s, "P").Orders[0].RecentDoses)
-	knownbug.Expect(t, "N770", counted == 1, "%d doses count", counted)
-}
-
 func TestAnAlertNamesWhoTypedADoseForAnother(t *testing.T) {
 	s := clinictest.New()
 	s.Write(1, "P", "register", `{"admit":true,"allergies":["morphine"]}`)

@@ -157,7 +157,7 @@ func (a *abridger) forgetClocks(left []event.Entry) {
 func (a *abridger) matters(e *event.Entry) bool {
 	kind := record.KindOf(e.Kind)
 	if a.need.Kinds != nil {
-		return slices.Contains(a.need.Kinds, kind) || slices.Contains(a.need.Kinds, record.KindReferralReceived) && record.MayBeCopy(e)
+		return slices.Contains(a.need.Kinds, kind) || slices.Contains(a.need.Kinds, record.KindReferralReceived) && (record.MayBeCopy(e) || record.MayBeResent(e))
 	}
 	if !record.Folded(a.entity) {
 		return kind == record.KindCorrection

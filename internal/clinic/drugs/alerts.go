@@ -10,7 +10,7 @@ import (
 // Raise adds the list's alerts to a chart's.
 func (l *List) Raise(in *record.Inbox) {
 	l.raiseParted(in)
-	l.raiseRetracted(in)
+	l.raiseSharedIDs(in)
 	l.raiseUnknown(in)
 	l.raiseDoubleDoses(in)
 	l.raiseDisputedInfusions(in)

@@ -16,18 +16,7 @@ import (
 // Each function here reads one fact of an order or a dose, from Lifeboat's own field or else from where FHIR R4 keeps it.
 
 // DrugOf gives the drug that an order or a dose names.
-func DrugOf(r *record.Record) string {
-	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.#(display).display", "medicationReference.display"); name != "" {
-		return name
-	}
-	reference := r.Field("medicationReference.reference")
-	for _, resource := range r.Get("contained").Array() {
-		if "#"+resource.Get("id").Str == reference {
-			return cmp.Or(record.ConceptText(resource.Get("code")), reference)
-		}
-	}
-	return cmp.Or(reference, r.Field("medicationCodeableConcept.coding.0.code")) // which someone can look up
-}
+func DrugOf(r *record.Record) string { return r.Drug() }
 
 // OrderOf gives the order that a dose names, or zero.
 func OrderOf(r *record.Record) event.ID {

@@ -16,7 +16,11 @@ func (l *List) fileDoses() {
 	lastUnnamed := map[string]int64{}
 	similar := map[*name][]*order{}
 	for _, d := range l.doses {
-		if filing := filed[d.ID]; filing != nil && !d.named {
+		filing := filed[d.ID]
+		for _, r := range slices.Backward(d.replaced) {
+			filing = cmp.Or(filing, filed[r.ID])
+		}
+		if filing != nil && !d.named {
 			d.Order, d.named = filing.Ref("order"), true
 		}
 		candidates := l.findOrder(d, similar)
@@ -44,7 +48,7 @@ func (l *List) fileDoses() {
 		o.lastUnnamed = lastUnnamed[o.drugKey]
 		if o.Shape == Infusion {
 			o.keepOwnRates()
-			o.doses = withReportedChanges(o.doses)
+			o.doses = withReportedChanges(withReplaced(o.doses))
 		}
 	}
 }

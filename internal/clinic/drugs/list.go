@@ -70,6 +70,8 @@ type dose struct {
 	name   *name  // of its drug or, if it gives none, its order's
 	order  *order // nil if it has none on this chart
 	named  bool   // staff have said which order it is under, or that it is under none
+
+	replaced record.History // its earlier versions, if FHIR has sent it again
 }
 
 // An allergy is an Allergy with its record.
@@ -177,6 +179,7 @@ func (l *List) readDoses() {
 			l.doses = append(l.doses, newDose(r))
 		}
 	}
+	l.readVersions()
 	slices.SortFunc(l.doses, byGiving)
 }
 

@@ -4,7 +4,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Strike marks what corrections withdraw.
+// Strike marks the records that are Struck.
 func (h History) Strike() {
 	struck := h.Struck()
 	for _, r := range h {
@@ -12,9 +12,17 @@ func (h History) Strike() {
 	}
 }
 
-// Struck gives the targets of a chart's corrections that are not themselves struck. A correction may come before its
-// target. Corrections that only name each other, in a ring, strike nothing.
+// Struck gives the records that no longer count: those that were corrected, sent again, or taken in twice.
 func (h History) Struck() map[event.ID]bool {
+	struck := h.corrected()
+	h.markResent(struck)
+	h.markRepeats(struck)
+	return struck
+}
+
+// corrected gives the targets of a chart's corrections that are not themselves struck. A correction may come before its
+// target. Corrections that only name each other, in a ring, strike nothing.
+func (h History) corrected() map[event.ID]bool {
 	targets := map[event.ID]event.ID{}
 	for _, r := range h {
 		if r.Kind == KindCorrection && r.Ref("target") != (event.ID{}) {
@@ -45,6 +53,5 @@ func (h History) Struck() map[event.ID]bool {
 			ready = append(ready, target)
 		}
 	}
-	h.markRepeats(struck)
 	return struck
 }

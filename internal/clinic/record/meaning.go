@@ -90,3 +90,17 @@ func (r *Record) Unfinished() string {
 func ConceptText(v gjson.Result) string {
 	return cmp.Or(Text(v), Text(v.Get("coding.#(display).display")), Text(v.Get("coding.0.code")))
 }
+
+// Drug gives the drug that an order or a dose names.
+func (r *Record) Drug() string {
+	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.#(display).display", "medicationReference.display"); name != "" {
+		return name
+	}
+	reference := r.Field("medicationReference.reference")
+	for _, resource := range r.Get("contained").Array() {
+		if "#"+resource.Get("id").Str == reference {
+			return cmp.Or(ConceptText(resource.Get("code")), reference)
+		}
+	}
+	return cmp.Or(reference, r.Field("medicationCodeableConcept.coding.0.code")) // which someone can look up
+}

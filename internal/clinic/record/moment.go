@@ -122,3 +122,14 @@ func (r *Record) ReadTime() int64 {
 	}
 	return 0
 }
+
+// DatedByDay reports whether the time of care is a date alone, which is the only kind that depends on the zone.
+func (r *Record) DatedByDay() bool {
+	at := r.ReadTime()
+	if at == 0 {
+		return false
+	}
+	elsewhere := *r
+	elsewhere.Zone = time.FixedZone("", 1)
+	return elsewhere.ReadTime() != at
+}

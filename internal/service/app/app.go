@@ -214,7 +214,7 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	case a.board.follows(entity, a.chartCache):
 		a.board.touch(entity, e, a.routine(e))
 	case record.TypeOf(entity) != record.PatientType:
-	case e == nil || clinic.Amends(e.Kind) || record.KindOf(e.Kind) == record.KindRegister || record.KindOf(e.Kind) == record.KindMerge:
+	case e == nil || clinic.Amends(&e.Event) || record.KindOf(e.Kind) == record.KindRegister || record.KindOf(e.Kind) == record.KindMerge:
 		a.board.stale[entity] = true // for the names on its card, and the units that it was given
 	}
 }

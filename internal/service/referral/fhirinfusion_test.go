@@ -19,3 +19,13 @@ func TestAnInfusionThatFHIRHaltedArrivesPaused(t *testing.T) {
 	r.send(r.b, "P", r.a)
 	r.a.expect("back again", []any{r.a.chart("P").Orders[0].RunningSince, r.a.alerts("P")}, "[0 []]")
 }
+
+func TestADoseThatFHIRSendsAgainTravelsOnceOrIsRaised(t *testing.T) {
+	r, _ := newRegion(t)
+	const version = `{"resourceType":"MedicationAdministration","id":"a","status":%q,"drug":"cefazolin"}`
+	r.write(r.a, "P", "drug_dose", version, "in-progress")
+	r.send(r.a, "P", r.b)
+	r.write(r.a, "P", "drug_dose", version, "completed")
+	r.c.expect("doses in a first file", len(r.c.chart(r.send(r.a, "P", r.c)).Doses), 1)
+	r.b.expect("alerts after a second", r.b.alerts(r.send(r.a, "P", r.b)), []string{"referral"})
+}

@@ -14,7 +14,7 @@ const (
 	whyMoved  = "moved" // it is another patient's
 )
 
-// addWithdrawals names each record that a correction, a split or the undoing of a merge has taken off the chart, since an
+// addWithdrawals names each record that a correction, a later version, a split or the undoing of a merge has taken off the chart, since an
 // earlier file may have brought it. Nothing of what it said travels.
 func (g *gatherer) addWithdrawals() error {
 	timeline := record.History(g.patient.Timeline)
@@ -39,6 +39,11 @@ func (g *gatherer) addWithdrawals() error {
 	corrections := map[event.ID]*record.Record{}
 	for _, r := range timeline.Of(record.KindCorrection) {
 		corrections[r.Ref("target")] = r
+	}
+	for _, versions := range timeline.DoseVersions() {
+		for i, next := range versions[1:] {
+			corrections[versions[i].ID] = next
+		}
 	}
 	moved := record.ByLastSplit(timeline, func(split *record.Record, _ string) event.ID { return split.ID })
 	for _, r := range timeline {

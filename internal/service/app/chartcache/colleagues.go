@@ -43,7 +43,7 @@ func (c *Cache) filePost(e event.Event, now int64, followed []bool) (filed bool)
 		} else {
 			card.deepen(Brief)
 		}
-		card.noteAmendment(e.Kind)
+		card.noteAmendment(&e)
 		if c.read.Posted == nil {
 			c.read.Posted = map[event.Entity]bool{}
 		}

@@ -125,15 +125,15 @@ func (c *Cache) meet(card *Card, e *event.Entry, ours func() bool) {
 		card.count(e)
 		card.Owed = true
 	default:
-		card.noteAmendment(e.Kind)
+		card.noteAmendment(&e.Event)
 		c.file(card, e)
 	}
 }
 
 // noteAmendment has a patient's summary fetched again, since what was left out of it may now be needed: the dose before
 // one that is struck, or an order that is no longer stopped.
-func (card *Card) noteAmendment(kind string) {
-	if card.Owed && clinic.Amends(kind) && !isUnit(card.Entity) {
+func (card *Card) noteAmendment(e *event.Event) {
+	if card.Owed && clinic.Amends(e) && !isUnit(card.Entity) {
 		card.doubt()
 	}
 }
