@@ -53,7 +53,8 @@ func keepEvidence(history []event.Entry, keep []bool) {
 	record.KeepClockWitnesses(history, keep)
 }
 
-// keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs.
+// keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs. It also marks
+// those that phones passed to each other with no server, whose edges show what came before a discharge.
 func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
 	if !slices.ContainsFunc(history, func(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindDischarge }) {
 		return
@@ -69,7 +70,7 @@ func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
 		}
 	}
 	for i := range history {
-		keep[i] = keep[i] || needed[history[i].ID]
+		keep[i] = keep[i] || needed[history[i].ID] || history[i].Fields.WrittenWhile(event.InTouch)
 	}
 }
 

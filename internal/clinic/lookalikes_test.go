@@ -21,3 +21,14 @@ func TestWristbandsThatLookTheSameAlertEachOthersCharts(t *testing.T) {
 	s.Write(1, cyrillic+" "+latin, "merge", `{"into":%q}`, latin)
 	equal(t, "once they are merged", len(patient(t, s, cyrillic).Alerts), 0)
 }
+
+func TestWristbandsThatMixAlphabetsAlertEachOthersCharts(t *testing.T) {
+	s := clinictest.New()
+	spellings := []string{"MK-2", "\u041cK-2", "M\u041a-2", "\u041c\u041a-2"}
+	for _, key := range spellings {
+		s.Write(1, key, "register", `{"admit":true}`)
+	}
+	for _, key := range spellings {
+		equal(t, "alerts on "+key, alertsOfKind(patient(t, s, key), "lookalike"), 3)
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -163,15 +162,63 @@ func TestAReturnThatOnlyADoubtedClockHidesGoesUnderToSort(t *testing.T) {
 	}
 }
 
+// unchecked has the last record written some time before its stamp, by an unchecked clock, after those that it names.
+func unchecked(s *clinictest.Story, waited time.Duration, while event.Circumstances, named ...event.ID) {
+	e := misdate(s, -waited)
+	e.Fields = event.Write{Basis: event.Basis{Unstamped: named}}.Fields().WithCircumstances(event.ClockUnchecked | while)
+}
+
+const throughHub = event.NoServer | event.InTouch
+
 func TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort(t *testing.T) {
-	s := clinictest.New()
-	s.Write(1, "P", "register", `{"admit":true}`)
-	s.Offline(1)
+	for _, kind := range []string{"vitals", "drug_dose"} {
+		for _, c := range []struct {
+			seen   bool
+			waited time.Duration
+			toSort bool
+		}{{false, 3 * time.Hour, true}, {true, 3 * time.Hour, false}, {false, time.Minute, false}} {
+			s := clinictest.New()
+			s.Write(1, "P", "register", `{"admit":true}`)
+			if !c.seen {
+				s.Offline(1)
+			}
+			s.Now = s.Now.Add(12 * time.Hour)
+			s.Write(2, "P", kind, `{"pulse":140,"drug":"morphine"}`)
+			s.Now = s.Now.Add(5 * time.Hour)
+			s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+			unchecked(s, c.waited, 0) // so it seems, though its clock may have been five hours fast
+			listing, _ := site(s).Within(s.Thin, clinic.Need{SkipLeft: true})
+			listed, _, err := listing.AnyInCare("P")
+			equal(t, fmt.Sprint(kind, c), []any{len(patient(t, s, "P").ToSort) == 1, listed, err}, []any{c.toSort, c.toSort, nil})
+		}
+	}
+}
+
+func TestCareGoesUnderToSortOnlyIfItsHubWasNotTheDischarges(t *testing.T) {
+	for _, oneHub := range []bool{true, false} {
+		s := inOutage()
+		s.Offline(3)
+		s.Now = s.Now.Add(12 * time.Hour)
+		dose := s.Write(2, "P", "drug_dose", `{"drug":"morphine"}`)
+		unchecked(s, 6*time.Hour, throughHub)
+		shown := []event.ID{s.Write(3, "P", "vitals", `{"pulse":140}`)}
+		unchecked(s, 5*time.Hour, throughHub, dose)
+		if !oneHub {
+			shown = nil
+		}
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		unchecked(s, 3*time.Hour, throughHub, shown...)
+		equal(t, fmt.Sprint("in care, with one hub: ", oneHub), patient(t, s, "P").InCare(), !oneHub)
+	}
+}
+
+func TestFluidsThatOnlyAnUncheckedClockPutsInALaterStayGoUnderToSort(t *testing.T) {
+	s := inOutage()
 	s.Now = s.Now.Add(12 * time.Hour)
-	s.Write(2, "P", "vitals", `{"pulse":140}`)
-	s.Now = s.Now.Add(5 * time.Hour)
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
-	e := misdate(s, -3*time.Hour) // it waited eight hours for a server, on a clock that was five hours fast
-	e.Fields = e.Fields.WithCircumstances(event.ClockUnchecked)
-	knownbug.Expect(t, "N764", patient(t, s, "P").InCare(), "the patient is on no board")
+	s.Write(1, "P", "register", `{"admit":true,"stay":"new"}`)
+	s.Now = s.Now.Add(2 * time.Hour)
+	s.Write(2, "P", "fluid_balance", `{"oral_ml":100}`)
+	unchecked(s, time.Hour, 0)
+	equal(t, "to sort", len(patient(t, s, "P").ToSort), 1)
 }

@@ -61,3 +61,21 @@ func TestAnOrderIsNotPlainlyDueAfterAnUndoneMergeTakesItsDose(t *testing.T) {
 	s.Write(1, "P Q", "correction", `{"target":%q}`, merge)
 	equal(t, "the order", patient(t, s, "P").Orders[0].DueState, drugs.DueUnknown)
 }
+
+func TestATourniquetThatIsPartedFromItsRemovalStaysOpenAndSaysWhy(t *testing.T) {
+	for _, c := range []struct{ moved, wearer string }{{"on", "Q"}, {"off", "P"}, {"both", ""}} {
+		s, _, _ := dosedBesideAnother(gentamicinOnce)
+		on := s.Write(1, "P", "task", `{"task":"tourniquet"}`)
+		off := s.Write(1, "P", "task", `{"task":"tourniquet","done":%q}`, on)
+		moved := map[string][2]event.ID{"on": {on, on}, "off": {off, off}, "both": {on, off}}[c.moved]
+		s.Write(1, "P Q", "split", `{"into":"Q","records":[%q,%q]}`, moved[0], moved[1])
+		for _, key := range []string{"P", "Q"} {
+			p, open := patient(t, s, key), key == c.wearer
+			equal(t, c.moved+" moved: "+key, []bool{len(p.Open.Recorded) == 1, alertsOfKind(p, "parted") == 1}, []bool{open, open})
+			if open {
+				s.Write(1, key, "task", `{"task":"tourniquet","done":%q}`, on)
+				equal(t, "alerts once it is done here", alertsOfKind(patient(t, s, key), "parted"), 0)
+			}
+		}
+	}
+}

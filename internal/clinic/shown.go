@@ -38,15 +38,9 @@ func referredTo(draft *record.Record, chart record.History) record.History {
 // latestUnstamped gives the records with no stamp that no other on the chart follows, in the chart's order. A write that
 // names those is listed after all that its author was shown. Where staff take turns, that is one record.
 func latestUnstamped(chart record.History) record.History {
-	followed := map[event.ID]uint32{} // by boot, the last counter that some record follows
-	follow := func(id event.ID, counter uint32) { followed[id.OfBoot()] = max(followed[id.OfBoot()], counter) }
+	followed := record.Precedents{}
 	for _, r := range chart {
-		follow(r.ID, r.ID.Counter-1)
-		for id := range r.Entry.Fields.Edges() {
-			follow(id, id.Counter)
-		}
+		followed.Add(r)
 	}
-	return slices.DeleteFunc(slices.Clone(chart), func(r *record.Record) bool {
-		return r.Position.Seq != 0 || r.ID.Counter <= followed[r.ID.OfBoot()]
-	})
+	return slices.DeleteFunc(slices.Clone(chart), func(r *record.Record) bool { return r.Position.Seq != 0 || followed.Has(r) })
 }

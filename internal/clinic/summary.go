@@ -189,6 +189,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	p.raiseMisdated(in, sum, list)
 	lateArrivals(in, k, p.History, list)
 	list.Raise(in)
+	sum.Open.RaiseParted(in, p.Relatives())
 	p.raiseReferred(in, list)
 	_, err := blood.Review(in, k, p.History, p.Keys)
 	in.RaiseTooLarge()

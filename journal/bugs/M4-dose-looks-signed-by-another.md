@@ -8,4 +8,4 @@
 
 **Test.** `charts.test.js`.
 
-**Left.** Alerts and warnings still name only who gave the care.
+**Missed at first.** Alerts and warnings still named only who gave the care. They now name who typed it too (`TestAnAlertNamesWhoTypedADoseForAnother`).

@@ -13,4 +13,6 @@ It takes an outside system, an imported list, or two phones that are out of touc
 
 **Tests.** `TestWristbandsThatLookTheSameAlertEachOthersCharts`, and `charts.test.js`.
 
-**Left.** A wristband that mixes the two alphabets has the alert, but its twins do not. A twin whose records were all corrected still draws one.
+**Missed at first.** A wristband that mixed the two alphabets had the alert, but its twins did not, since only the two pure spellings were looked for. Every mixture of the first five such letters now is: one look for `P-1`, three for `MK-2`, and 31 at most. The test is `TestWristbandsThatMixAlphabetsAlertEachOthersCharts`.
+
+A twin whose records were all corrected still draws an alert, since its chain is not read.

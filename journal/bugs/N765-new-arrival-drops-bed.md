@@ -1,7 +1,13 @@
 # N765. A late New arrival drops the return's bed
 
-**Found by** the judge of clinical truth. It is open. In seed 32005030, a patient was discharged on a phone whose clock was set back, in an outage. They came back to a bed in another ward, whose phone had not heard of that. Eight hours later a form's "New arrival" left them in that ward with no bed, and no alert.
+**Found by** the judge of clinical truth, in seed 32005030. In an outage, a discharge was typed from paper on a phone whose clock was set back. The patient came back to a bed in another ward. Eight hours later a form's "New arrival" left them with no bed, and no alert. 0.7.0 does the same.
 
-**Cause.** Not found, and no fix has been tried. The story fails in the same way on 0.7.0, and without capitals.
+**Cause.** Until it had a stamp, the discharge seemed to be dated ahead, and showed as a plan. So the move's form asked nothing, and named the open stay. The stamp then made the discharge real. The move's author had held it, so the move passed for the old stay's paperwork.
 
-**Test.** `TestANewArrivalKeepsTheBedThatItsReturnWasGiven` is expected to fail.
+**A wrong guess.** The first report had it that the other ward's phone had not heard of the discharge. That case was right all along.
+
+**Fix.** Whoever was shown a discharge as a plan did not know of it, as was already so for a disputed one (`stays.shownAsPlan`). Their care goes under To sort.
+
+**Test.** `a-new-arrival-drops-the-returns-bed.json`, in `TestStoriesThatOnceFailed`.
+
+**Cost.** None known.

@@ -20,5 +20,4 @@ N570 feared that this would flood To sort. On 2,000 stories from seed 30200000, 
 
 **Test.** `TestAReturnThatOnlyADoubtedClockHidesGoesUnderToSort`. The judge draws neither kind of return.
 
-**Left, as N764.** A return of only doses or vital signs is still missed if it is the discharge's clock alone that is unchecked, or if the two phones were in touch with different hubs. `TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort` is expected to fail.
-Doubting that was not tried: a discharge does not name each dose, so it would seem to put every earlier one under To sort.
+What that left is [N764](N764-discharges-clock-hides-return.md).

@@ -15,3 +15,5 @@
 **Tests.** `clinic/parted_test.go`.
 
 **Cost.** One more press when only the dose was on the wrong chart. `unknown_why` and alerts have the new value `parted`.
+
+**Missed at first.** A tourniquet that was parted from its Done was open again, with no word of why. It now has the same kind of alert (`tasks/parted.go`). Having Done follow its task was rejected: a nurse who finds no tourniquet on the wrong patient may press Done, and the split would then close a real one.

@@ -22,7 +22,7 @@ func (a *abridger) dropBeforeDischarge(entries []event.Entry) []event.Entry {
 	discharge.Zone = a.zone
 	left := discharge.CareTime()
 	a.checkClocks(entries)
-	if len(a.wrong) > 0 || discharge.Misdated() {
+	if len(a.wrong) > 0 || discharge.Misdated() || discharge.UncheckedTime() {
 		return entries
 	}
 	kept := 0

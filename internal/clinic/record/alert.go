@@ -175,7 +175,7 @@ func foremost(alerts []Alert, ofAKind int) []bool {
 // Attribution gives words such as "by phone 41 at 02:56 on 1 Mar".
 func (s Site) Attribution(r *Record) phrase.Phrase {
 	if who := cmp.Or(r.Field("by"), s.AuthorOf(r.ID)); who != "" {
-		return phrase.Say("record.byAt", "who", who, "time", s.Clock(r.At()))
+		return phrase.Say("record.byAt", "who", phrase.Join(" ", who, phrase.Bracketed(r.recordedBy())), "time", s.Clock(r.At()))
 	}
 	return phrase.Say("record.at", "time", s.Clock(r.At()))
 }

@@ -20,6 +20,10 @@ func (r *Record) WithoutPIN() bool {
 
 // Signature says who gave the care, and what that rests on.
 func (r *Record) Signature() phrase.Phrase {
-	by, recorder := r.Field("by"), r.Recorder()
-	return phrase.Join(" · ", by, phrase.When(recorder != by, phrase.Label("record.recordedBy", recorder)), phrase.When(r.WithoutPIN(), phrase.Say("record.noPIN")))
+	return phrase.Join(" · ", r.Field("by"), r.recordedBy(), phrase.When(r.WithoutPIN(), phrase.Say("record.noPIN")))
+}
+
+// recordedBy names who typed the record, if that is not who gave the care.
+func (r *Record) recordedBy() phrase.Phrase {
+	return phrase.When(r.Recorder() != r.Field("by"), phrase.Label("record.recordedBy", r.Recorder()))
 }

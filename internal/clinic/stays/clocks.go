@@ -24,13 +24,18 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 	last, left := c.Last(), c.LastDischarge()
 	for i, r := range c.history {
 		stay := periods[periodOf[i]]
+		// These bring nobody back, but a fast clock can put them in the flowsheet of a later stay.
+		measured := (r.Kind == record.KindFluids || r.Kind == record.KindLabs) && stay.Discharge == nil && r.UncheckedTime()
 		found := slices.IndexFunc(discharges, func(d int) bool {
+			if measured {
+				return c.history[d] == left && c.MayBeLater(left, r)
+			}
 			if periodOf[i] > periodOf[d] {
 				return c.mayBeUnseenAfter(c.history[d], r)
 			}
 			return c.mayBeUnseenAfter(r, c.history[d])
 		})
-		if found < 0 || !r.Stands() || !showsPresence(r) && !r.Admits() && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
+		if found < 0 || !r.Stands() || !measured && !showsPresence(r) && !r.Admits() && !c.arrives(r, false) || c.names.filed[r] != nil || c.isSettled(r) {
 			continue
 		}
 		if !isVitals(r) { // see thinVitals

@@ -16,7 +16,7 @@ const atTheDoor = 6 * time.Hour
 // File divides a patient's records into stays.
 func File(h record.History, k record.Knowledge) *Chart {
 	c := &Chart{
-		timing: timing{Knowledge: k, typedUp: map[*record.Record]bool{}, wasDisputed: map[*record.Record]bool{}}, history: h, names: readNames(h, k),
+		timing: newTiming(h, k), history: h, names: readNames(h, k),
 		placed: map[string]bool{}, bounds: map[*record.Record]int{}, stayOf: map[*record.Record]*Stay{}, unfiled: map[*record.Record]bool{},
 		backdatedAdmission: map[*record.Record]*record.Record{},
 	}

@@ -17,17 +17,37 @@ type timing struct {
 	// wasDisputed has the discharges that ended nothing until the patient was admitted again. Whoever wrote meanwhile was
 	// shown an open stay, so naming it says nothing.
 	wasDisputed map[*record.Record]bool
+	// precedents has what each of the last discharges follows, if it was written with no server.
+	precedents map[*record.Record]record.Precedents
+}
+
+func newTiming(h record.History, k record.Knowledge) timing {
+	t := timing{k, map[*record.Record]bool{}, map[*record.Record]bool{}, map[*record.Record]record.Precedents{}}
+	for i, r := range slices.Backward(h) {
+		if r.Kind == record.KindDischarge && r.Entry.Fields != "" && len(t.precedents) < record.LeastReach {
+			t.precedents[r] = h[:i+1].Precedents()
+		}
+	}
+	return t
 }
 
 // typedAfter reports whether a record was written after another: by what the two authors had seen, or else by their clocks.
 func (t timing) typedAfter(r, other *record.Record) bool {
-	return t.WroteAfter(r, other) || max(r.Written(), r.CareTime()) > max(other.Written(), other.CareTime()) && !t.WroteAfter(other, r)
+	datedLater := max(r.Written(), r.CareTime()) > max(other.Written(), other.CareTime())
+	return t.WroteAfter(r, other) || datedLater && !t.WroteAfter(other, r) && !t.precedents[other].Has(r)
 }
 
 // knew reports whether a record's author knew of another. An outside system is shown no chart, and is taken to know
 // what was written before.
 func (t timing) knew(r, other *record.Record) bool {
-	return !t.wasDisputed[other] && (t.WroteAfter(r, other) || r.ByOutsider() && t.typedAfter(r, other))
+	return !t.wasDisputed[other] && !shownAsPlan(other, r) && (t.WroteAfter(r, other) || r.ByOutsider() && t.typedAfter(r, other))
+}
+
+// shownAsPlan reports whether a discharge had not yet ended its stay when another record was written. One from a clock that
+// was set back seems to be dated ahead, until its stamp shows otherwise.
+func shownAsPlan(discharge, r *record.Record) bool {
+	return discharge.Kind == record.KindDischarge && discharge.At() > discharge.Time+record.OnTime.Milliseconds() &&
+		discharge.Entry.Fields.WrittenWhile(event.ClockUnchecked) && !Died(discharge) && (r.Names(discharge) || !discharge.StampedBefore(r))
 }
 
 // after reports whether a record's care came after an arrival or a discharge.
@@ -73,15 +93,26 @@ func (t timing) ownClockMayHide(r, discharge *record.Record) bool {
 	case discharge.Written()-discharge.CareTime() > record.OnTime.Milliseconds():
 		return true // even if that paperwork knew of it, since a phone cannot tell that it was set back in its sleep
 	}
-	// Among phones that are in touch, whoever gave care after a discharge would have been shown that.
-	inTouch := r.Entry.Fields.WrittenWhile(event.InTouch) && discharge.Entry.Fields.WrittenWhile(event.InTouch)
-	return !inTouch && t.MayBeLater(r, discharge)
+	return t.MayBeLater(r, discharge) && !t.existedBefore(r, discharge)
 }
 
-// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. Doses and vital signs count only if their own clock is unchecked,
-// or either was plainly wrong, since a discharge does not name each of them, and the list of patients does not read the rest.
+// dischargesClockMayHide reports whether care may have followed a discharge that only an unchecked clock dates. A prompt
+// stamp bears that clock out.
+func (t timing) dischargesClockMayHide(r, discharge *record.Record) bool {
+	waited := discharge.Position.Seq == 0 || discharge.SlowToArrive()
+	return discharge.Kind == record.KindDischarge && waited && discharge.UncheckedTime() && showsPresence(r) &&
+		t.MayBeLater(r, discharge) && !t.existedBefore(r, discharge)
+}
+
+// existedBefore reports whether a record is known, with no clock, to have been written before a discharge.
+func (t timing) existedBefore(r, discharge *record.Record) bool {
+	return t.precedents[discharge].Has(r) || r.Position.Seq != 0 && discharge.Entry.Postdates(r.Entry)
+}
+
+// mayBeUnseenAfter is MayBeLater, for the bounds of a stay. A discharge does not name each dose and set of vital signs,
+// so those count only if nothing shows that they came first.
 func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
-	if t.ownClockMayHide(r, other) {
+	if t.ownClockMayHide(r, other) || t.dischargesClockMayHide(r, other) {
 		return true
 	}
 	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))

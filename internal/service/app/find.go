@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -43,9 +44,9 @@ func (a *App) find(text string) Found {
 		return len(cards) > 0 && record.KeyOf(cards[0].Entity.Key) == record.KeyOf(key)
 	}
 	exact, twinKey := isWristband(cards, text), ""
-	for _, twin := range words.Lookalikes(text) {
-		switch others := a.files().Find(twin); {
-		case !isWristband(others, twin):
+	for _, twin := range slices.CompactFunc(identity.Lookalikes(a.files().Kin, text), clinic.AreKin) {
+		switch others := a.files().Find(twin.Key); {
+		case !isWristband(others, twin.Key):
 		case exact:
 			cards = slices.Insert(cards, 1, others[0])
 			twinKey = others[0].Entity.Key

@@ -1,0 +1,23 @@
+package tasks
+
+import (
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+)
+
+// RaiseParted raises each open task that was marked as done on another chart, from which a split or an undone merge has
+// parted it. It stays open: whoever found no tourniquet on the wrong patient may have pressed Done.
+func (o Open) RaiseParted(in *record.Inbox, relatives record.History) {
+	closings := map[event.ID]record.History{}
+	for _, r := range relatives.Of(record.KindTask) {
+		closings[r.Ref("done")] = append(closings[r.Ref("done")], r)
+	}
+	for _, t := range o.Recorded {
+		for _, done := range record.Head(closings[t.Record], record.LeastReach) {
+			if KindOf(done) == t.Kind {
+				in.Raise(record.AlertParted, phrase.Label("alert.partedTask", done.Key(record.PatientType)), record.History{done}, Describe)
+			}
+		}
+	}
+}
