@@ -31,6 +31,7 @@ func KeysOf(st store.Store) *unlock.PhoneKeys {
 }
 
 func (p *Phone) onKeys(m *wire.Keys) {
+	p.setAsideRivalKeys(m.Keys.Rescue)
 	p.store.Put(keysKey, pack.Record(m.Keys))
 	p.store.Put(groupSecretsKey, pack.Record(m.Groups))
 }

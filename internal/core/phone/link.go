@@ -238,6 +238,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.reportDue = true
 	p.reportPresence()
 	p.passOnRoster()
+	p.offerRivalKeys()
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}

@@ -87,7 +87,7 @@ func (s *Server) openCarried(ask *holders.Ask, answer wire.Message) {
 
 // keysFor has no key for an author that was never enrolled.
 func (s *Server) keysFor(ids stretch.Ranges) holders.Keys {
-	keys := holders.Keys{Site: s.cfg.Identity.Site, Authors: map[event.PhoneID]trust.Key{}, Handover: s.cfg.HandoverKeys}
+	keys := holders.Keys{Site: s.cfg.Identity.Site, Authors: map[event.PhoneID]trust.Key{}, Handover: s.carriedKeys()}
 	for _, r := range ids {
 		if member, ok := s.roster.EverEnrolled(r.Phone); ok {
 			keys.Authors[r.Phone] = member.Key
@@ -103,7 +103,7 @@ func (s *Server) unlockCarried(c *session, locks []stretch.SealedKey) {
 	}
 	var m wire.Unlock
 	for _, sealed := range locks {
-		if key, ok := sealed.Open(s.cfg.HandoverKeys...); ok {
+		if key, ok := sealed.Open(s.carriedKeys()...); ok {
 			m.Keys = append(m.Keys, key)
 		}
 	}

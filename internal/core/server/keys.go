@@ -49,7 +49,8 @@ func (s *Server) dealKeys(c *session) {
 }
 
 func (s *Server) loadKeys() {
-	_ = pack.Load(s.store, lateDealKey, &s.lateDeal) // the roster has it too
+	_ = pack.Load(s.store, lateDealKey, &s.lateDeal)         // the roster has it too
+	_ = pack.Load(s.store, rivalKeysKey, &s.rivalKeys.known) // and the phones have these
 	s.chooseLogKey()
 }
 

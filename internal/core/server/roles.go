@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 )
 
 // This file changes who may do what, and holds each phone to its role.
@@ -78,7 +79,7 @@ func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	case *wire.Ping, *wire.Presence, *wire.Report, *wire.Remnants, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,
 		*wire.Listening, *wire.Voids, *wire.Waiting, *wire.Ack, *wire.Chunk, *wire.Got, *wire.Echo,
 		*wire.Begun, *wire.Sample, *wire.KitWord, *wire.NoRoom, *wire.Erased, *wire.LogHeld, *wire.LogSegments,
-		*wire.Accesses, *wire.Roster:
+		*wire.Accesses, *wire.RivalKeys, *wire.Roster:
 		return true, true // these show no record, and every phone keeps copies
 	}
 	return false, false
@@ -97,6 +98,9 @@ func (s *Server) decrypted(r run.Run) run.Run {
 	if r.Encrypted() {
 		for _, dealer := range s.cfg.Dealer.WithEarlier() {
 			r = run.Key(dealer.HolderKey()).Decrypt(r)
+		}
+		for _, rival := range s.rivalKeys.private() {
+			r = run.Key(unlock.HolderKeyOf(rival)).Decrypt(r)
 		}
 	}
 	return r

@@ -101,9 +101,10 @@ type Server struct {
 	began       time.Duration // when the server was opened
 	jobsOut     int           // how many jobs the host has not finished
 	epoch       int           // counts reloads; a job from an earlier one is dropped
-	groupsDealt bool          // a phone of 0.7.0 has been given its groups' secrets, and the roster is yet to say so
-	lateDeal    int64         // as stored under lateDealKey, in Unix milliseconds
-	caller      string        // whose request is being run; see OnBehalfOf
+	rivalKeys   rivalKeys
+	groupsDealt bool   // a phone of 0.7.0 has been given its groups' secrets, and the roster is yet to say so
+	lateDeal    int64  // as stored under lateDealKey, in Unix milliseconds
+	caller      string // whose request is being run; see OnBehalfOf
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
 	watcher     func(Standing, func() int) // see WatchStanding

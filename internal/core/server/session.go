@@ -144,6 +144,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		start(s, s.upkeep.shares.CheckSample(c, m))
 	case *wire.KitWord:
 		s.onKitWord(c, m)
+	case *wire.RivalKeys:
+		s.onRivalKeys(c, m)
 	case *wire.NoRoom:
 		s.onNoRoom(c)
 	case *wire.Erased:

@@ -37,10 +37,11 @@ func (c KitChange) message() []byte {
 
 // kits is what a roster has of changes of kit.
 type kits struct {
-	kitChanges []Act                             // all that are well signed, in force or not
-	kit        trust.Lineage                     // of the kit in force: the latest that is trusted and has a change on the roster
-	outOfKit   map[trust.Key]bool                // the servers that are revoked only because of their kit, and that no change names
-	revokers   map[event.PhoneID][]trust.Lineage // the kits whose servers have revoked or retired each phone
+	kitChanges  []Act              // all that are well signed, in force or not
+	kit         trust.Lineage      // of the kit in force: the latest that is trusted and has a change on the roster
+	outOfKit    map[trust.Key]bool // the servers that are revoked only because of their kit, and that no change names
+	keysExposed bool
+	revokers    map[event.PhoneID][]trust.Lineage // the kits whose servers have revoked or retired each phone
 }
 
 // TrustKit puts in force every change that leads to a kit, whether the roster has it now or gets it later.

@@ -21,6 +21,7 @@ func (r *Roster) foldRevocations(acts []Act) {
 	for _, act := range acts {
 		if v := act.Change.RevokeServer; v != nil && r.isKitsWord(act.Record, v) {
 			r.revoked[v.Key] = r.revoked[v.Key].or(*v)
+			r.keysExposed = r.keysExposed || r.mayHaveKitsKeys(v)
 		}
 	}
 	singly := maps.Clone(r.revoked)
@@ -41,6 +42,15 @@ func (r *Roster) foldRevocations(acts []Act) {
 		}
 	}
 }
+
+// mayHaveKitsKeys is false only for a server of an earlier kit than the one in force, which was revoked in that kit's time.
+func (r *Roster) mayHaveKitsKeys(v *Revocation) bool {
+	names := func(c *KitChange) bool { return slices.Contains(c.Servers, v.Key) }
+	return r.kit.Kit(r.site).Signed(trust.ForRevocation, v.message(), v.Signature) || !slices.ContainsFunc(r.changesEnding(r.kit.Changes()-1), names)
+}
+
+// KeysExposed reports whether a revoked server may have the keys that all servers of the kit in force share.
+func (r *Roster) KeysExposed() bool { return r.keysExposed }
 
 // revokedByName reports whether the server of a log was in good standing until a record named it: its own revocation, or
 // the change that ended its kit. There are only so many of those. A change also names whatever servers a thief had made with a

@@ -26,12 +26,23 @@ type GiveKey struct {
 	Answer []byte
 }
 
-func (*Keys) kind() byte    { return 210 }
-func (*AskKey) kind() byte  { return 211 }
-func (*GiveKey) kind() byte { return 212 }
+// RivalKeys goes before a phone's Report, if it has shares of the keys of a kit that lost to the one in force.
+type RivalKeys struct {
+	_    struct{} `cbor:",toarray"`
+	Keys []unlock.RescueKey
+}
+
+// MostRivalKeys is how many of those a phone keeps.
+const MostRivalKeys = 48
+
+func (*RivalKeys) kind() byte { return 224 }
+func (*Keys) kind() byte      { return 210 }
+func (*AskKey) kind() byte    { return 211 }
+func (*GiveKey) kind() byte   { return 212 }
 
 func init() {
 	register[Keys]()
+	register[RivalKeys]()
 	register[AskKey]()
 	register[GiveKey]()
 }

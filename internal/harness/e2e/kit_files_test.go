@@ -68,3 +68,25 @@ func TestTheOutsidersScriptPassesAnArchiveAfterAChangeOfKit(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+func TestAPhonesFileFromBetweenTwoChangesOfKitOpensAfterTheSecond(t *testing.T) {
+	t.Parallel()
+	site, first, phones := team(t, "amal", "bea", "chen")
+	site.changeKit(first, phones...)
+	first.awaitLagging()
+	run(t, "phone", "handover", "--data", site.path("amal"), "--out", site.path("file"))
+	site.changeKit(first, phones...)
+	first.awaitLagging()
+	run(t, "receive", "--data", first.dir, site.path("file"))
+
+	// The revocation of one of this kit's own servers still keeps later files from it.
+	stolen := site.blank("stolen", anyPort, "--peer", first.url, "--mirror")
+	stolen.awaitCopy(3)
+	stolen.kill()
+	site.revokeServer(first, "stolen")
+	first.awaitNothingPending()
+	run(t, "phone", "handover", "--data", site.path("amal"), "--out", site.path("later"))
+	stopAll(phones)
+	first.kill()
+	refused(t, "opens only with the kit", "receive", "--data", site.blank("other", anyPort).dir, site.path("later"))
+}

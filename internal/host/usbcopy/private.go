@@ -74,11 +74,27 @@ func copiesIn(dir string, id *kit.Identity, root trust.Secret) (copies []foundCo
 	return copies
 }
 
+// isRivals opens a copy to see whether it is that of a kit from a change that was made apart. Its name does not show that.
+func isRivals(dir string, found foundCopy) bool {
+	if found.locked || found.kitChanges == 0 {
+		return false
+	}
+	v, err := Read(dir, found.Site)
+	if err == nil {
+		defer v.Close()
+	}
+	return errors.Is(err, errRivals)
+}
+
+func rivalKit(found foundCopy) string {
+	return fmt.Sprintf("the other kit number %d, from a change that was made apart", found.kitChanges+1)
+}
+
 // Copies lists the copies in dir that a server can open, the private ones first. With the kit's root secret that is all
 // but other kits' private ones. If there are none it lists the shared one, so that opening it gives the reason.
 func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 	for _, found := range copiesIn(dir, id, root) {
-		if !found.locked {
+		if !found.locked && !isRivals(dir, found) {
 			copies = append(copies, found.Site)
 		}
 	}
@@ -93,13 +109,16 @@ func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
 func Unopened(dir string, id *kit.Identity, root trust.Secret) (copies []string, stale bool) {
 	own := id.Server.Cert.Lineage.Changes()
 	var latest int
+	var rival bool
 	for _, found := range copiesIn(dir, id, root) {
 		latest = max(latest, found.kitChanges)
 		if found.locked {
 			copies = append(copies, fmt.Sprintf("%s, which needs kit number %d", found.path(dir), found.kitChanges+1))
+		} else if isRivals(dir, found) {
+			copies, rival = append(copies, found.path(dir)+", which needs "+rivalKit(found)), true
 		}
 	}
-	return copies, latest == own
+	return copies, latest == own && !rival
 }
 
 // hasPrivate reports whether any server has written a private copy in dir, and so has known of a revocation.

@@ -43,6 +43,7 @@ type reading struct {
 	rosterLength int    // the server's, since a longer one may vouch for a run that was refused
 	err          error
 	retryAt      time.Time
+	rivals       bool // it has failed with errRivals
 	// What the server has yet to get: the runs that it refused, or all that it lacks of a copy that it cannot open.
 	runs   []runstore.Item
 	pieces []string // the keys of the roster's
@@ -84,10 +85,11 @@ func (r *reader) look(ctx context.Context, rosterLength int) (unread []string) {
 		if files := listing(path); result.due(files, rosterLength, found.locked) {
 			r.noteUnread(append(slices.Clone(unread), name+" is still being read"), time.Time{})
 			result = &reading{files: files, rosterLength: rosterLength}
-			if found.locked {
-				result.err = result.list(path)
-			} else {
+			if !found.locked {
 				result.runs, result.err = r.read(ctx, found)
+			}
+			if result.rivals = errors.Is(result.err, errRivals); found.locked || result.rivals {
+				result.err = result.list(path)
 			}
 			result.retryAt = time.Now().Add(restAfterFailure)
 		}
@@ -97,6 +99,8 @@ func (r *reader) look(ctx context.Context, rosterLength int) (unread []string) {
 		case result.err != nil:
 			unread = append(unread, fmt.Sprintf("%s cannot be read: %v", name, result.err))
 		case len(result.runs)+len(result.pieces)+len(result.held) == 0:
+		case result.rivals:
+			unread = append(unread, name+" has records that this server lacks, and opens only with "+rivalKit(found))
 		case found.locked && found.kitChanges != r.cfg.Identity.Server.Cert.Lineage.Changes():
 			unread = append(unread, fmt.Sprintf("%s has records that this server lacks, and opens only with the site's kit number %d", name, found.kitChanges+1))
 		case found.locked:

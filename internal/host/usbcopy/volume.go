@@ -25,6 +25,7 @@ var (
 	ErrAbsent  = errors.New("the folder is not there")
 	ErrNoCopy  = errors.New("it holds no copy of this site")
 	ErrForeign = errors.New("it holds a copy of another site, under this site's name; rename it or move it away")
+	errRivals  = errors.New("it holds the copy of another kit that has this one's number")
 )
 
 // pulled is replaced by tests, which have no disk to pull.
@@ -98,7 +99,11 @@ func open(dir string, site Site, options diskstore.Options) (*Volume, error) {
 	}
 	v := &Volume{Store: cryptstore.New(disk, site.Secret), disk: disk, lock: filepath.Join(path, durable.LockName)}
 	if v.foreign() {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, ErrForeign), v.Close())
+		whose := ErrForeign
+		if site.kitChanges > 0 {
+			whose = errRivals
+		}
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, whose), v.Close())
 	}
 	v.mine, _ = os.Stat(v.lock) // if it is gone already, present says so
 	return v, nil

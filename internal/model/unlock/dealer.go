@@ -12,7 +12,13 @@ import (
 )
 
 // quorums is how many phones it may take to open a rescue file. Each has a key of its own.
-var quorums = []int{2, 3}
+var quorums = []int{2, HoldersQuorum}
+
+// HoldersQuorum is that of the rescue key which opens holders' copies too.
+const HoldersQuorum = 3
+
+// KitOfRescueKey is how many changes led to the kit whose key has some place in PhoneKeys.Rescue.
+func KitOfRescueKey(place int) int { return place / len(quorums) }
 
 // PhoneKeys is what a server gives each phone, once for each kit.
 type PhoneKeys struct {

@@ -15,8 +15,8 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// A file's preamble has its key, sealed for those who may read it. Every server has the site's shared key, and so a
-// stolen one has. A phone that knows of a revocation therefore seals for the kit and for each other server instead.
+// A file's preamble has its key, sealed for those who may read it. Every server has its kit's shared key, and so a
+// stolen one has. A phone that knows of such a revocation therefore seals for the kit and for each other server instead.
 const (
 	sharedMagic   = "lifeboat handover 1\n"
 	privateMagic  = "lifeboat handover 2\n"
@@ -38,7 +38,7 @@ type audience struct {
 }
 
 func audienceOf(site trust.Key, r *roster.Roster) (audience, error) {
-	if !r.AnyServerRevoked() {
+	if !r.KeysExposed() {
 		shared, ok := r.HandoverKey()
 		if !ok {
 			return audience{}, errNoKey

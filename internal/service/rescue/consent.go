@@ -48,9 +48,7 @@ func (c consent) addFolder(dir string) {
 		return
 	}
 	defer st.Close()
-	if keys := phone.KeysOf(st); keys != nil {
-		c.add(keys.Rescue...)
-	}
+	c.add(phone.RescueKeysOf(st)...)
 }
 
 // open reads a rescue file, locked or not.

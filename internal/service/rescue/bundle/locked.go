@@ -47,7 +47,7 @@ func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(p.Keys().Rescue, func(other unlock.RescueKey) bool { return other == key })
+	others := slices.DeleteFunc(p.RescueKeys(), func(other unlock.RescueKey) bool { return other == key })
 	body := pack.Encode(Locked{Key: key, Others: others, Box: sealed})
 	sum := event.Digest(body)
 	return slices.Concat([]byte(lockedMagic), sum[:], body), nil
