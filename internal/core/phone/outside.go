@@ -12,15 +12,16 @@ import (
 // outsideEntries is how many of the newest entries are searched for those. It is over half a minute's at a busy site.
 const outsideEntries = 2048
 
-// Outside gives the API's records among the last that the phone holds of the last server's.
+// Outside gives the API's records among the last that the phone holds.
 func (m meshed) Outside() (outside []event.Entry) {
-	items := slices.DeleteFunc(slices.Clone(m.p.runStore.Items()), func(it runstore.Item) bool { return it.Span.Term != m.p.roster.Highest() })
+	items := slices.Clone(m.p.runStore.Items())
 	slices.SortStableFunc(items, func(a, b runstore.Item) int { return b.Span.Last().Compare(a.Span.Last()) })
 	room := outsideEntries
 	for _, it := range items {
-		if room -= it.Span.Len(); room < 0 {
-			break
+		if it.Span.Len() > room {
+			continue
 		}
+		room -= it.Span.Len()
 		entries, _ := m.p.Read(it) // what cannot be read here is left to the other phones that hold it
 		outside = append(outside, slices.DeleteFunc(entries, func(e event.Entry) bool { return e.ID.Phone != 0 })...)
 	}

@@ -145,6 +145,11 @@ func TestAnotherWardsPhoneThatHadOpenedTheChartMustBeHeard(t *testing.T) {
 }
 
 func TestADoseThatTheAPISavedAsTheServerDiedIsNotPlainlyDue(t *testing.T) {
+	loseServerAfterAnOutsideDose(t, false)
+	loseServerAfterAnOutsideDose(t, true)
+}
+
+func loseServerAfterAnOutsideDose(t *testing.T, twice bool) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 		w.amal.write("P-2", "drug_order", morphineOrder)
@@ -152,7 +157,10 @@ func TestADoseThatTheAPISavedAsTheServerDiedIsNotPlainlyDue(t *testing.T) {
 		w.work(time.Minute)
 		radio.setReach(false)
 		w.write(patient("P-1"), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
-		w.work(time.Second)
+		if w.work(time.Second); twice {
+			w.replace()
+			w.work(time.Minute)
+		}
 		w.stop()
 		radio.setReach(true)
 		w.work(time.Minute)

@@ -79,7 +79,7 @@ func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Ti
 	answer := newAnswer(found.View)
 	answer.Progress = found.progress
 	for some := range slices.Chunk(found.next, chartsAtATime) {
-		if err := answer.addAll(ctx, found.moment, f, some); err != nil {
+		if err := answer.addAll(ctx, found.familyReader, f, some); err != nil {
 			return answer, err
 		}
 		answer.Progress.Read += len(some)
@@ -94,14 +94,20 @@ func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Ti
 	return answer, nil
 }
 
+// familyReader is for one fold.
+func (m *moment) familyReader() (clinic.Site, event.ChartReader) {
+	return WithKin(m.site, m.Charts, m.Kin)
+}
+
 // addAll adds the records that were written on the bands of some entities.
-func (a *Answer) addAll(ctx context.Context, now *moment, f filter, entities []event.Entity) error {
+func (a *Answer) addAll(ctx context.Context, reader func() (clinic.Site, event.ChartReader), f filter, entities []event.Entity) error {
 	wanted := map[string]bool{}
 	for _, entity := range entities {
 		wanted[bandOf(entity)] = true
 	}
 	var adding sync.Mutex
 	searched := map[string]bool{} // one fold searches all the bands of a family
+	listed := map[event.ID]bool{} // while a chain lacks a merge that another has, two families overlap
 	return wake.Each(ctx, entities, foldsAtOnce(), func(ctx context.Context, first event.Entity) error {
 		adding.Lock()
 		done := searched[bandOf(first)]
@@ -109,7 +115,7 @@ func (a *Answer) addAll(ctx context.Context, now *moment, f filter, entities []e
 		if done {
 			return nil
 		}
-		site, read := WithKin(now.site, now.Charts, now.Kin)
+		site, read := reader()
 		site, allowance := site.Within(read, clinic.Need{})
 		charts, chains, err := chartsOf(site, first)
 		inPart := map[event.Entity]bool{}
@@ -132,6 +138,10 @@ func (a *Answer) addAll(ctx context.Context, now *moment, f filter, entities []e
 		}
 		for _, chain := range chains {
 			searched[bandOf(chain)] = true
+		}
+		found = slices.DeleteFunc(found, func(r Found) bool { return listed[r.ID] })
+		for _, r := range found {
+			listed[r.ID] = true
 		}
 		a.Records = append(a.Records, found...)
 		if allowance.Cut() || f.Drug == "" && allowance.Omitted(record.TypeOf(first)) > 0 {

@@ -119,12 +119,16 @@ func (c *Cache) DropUnstamped(entity event.Entity, drop func(event.ID) bool) {
 	}
 }
 
-// Reaches reports whether every chart that is not behind has its entries at a position, and those of that term before it.
+// Reaches reports whether every chart that is not behind has its entries at a position, and all before it.
+// Only a list says where a term ended, so no position of a later term than the list's is reached.
 func (c *Cache) Reaches(at event.Position) bool {
 	span := at.Span()
-	if listed := c.listedThrough(); listed.Term < at.Term {
+	switch listed := c.listedThrough(); {
+	case max(listed.Term, c.list.Header.Edition.Term) < at.Term:
+		return at.Seq == 0
+	case listed.Term < at.Term:
 		span.From = 1
-	} else if listed.Before(at) {
+	case listed.Before(at):
 		span.From = listed.Seq + 1
 	}
 	return at.Seq == 0 || c.list.Header.Held.Union(c.read.Held.Whole).Covers(span)
