@@ -28,6 +28,8 @@ const (
 	// News may run further ahead of that rate than a backlog, which so gets only what is left.
 	backlogBurst = 200 * time.Millisecond
 	newsBurst    = 2 * time.Second
+	// Links that only delay look like a full channel. So while copies are held up, records of care still get this rate.
+	trickleRate = airRate / 10
 )
 
 // sendBatches sends each peer what is due. A peer that has been given some of a backlog goes to the back of the line.
@@ -68,10 +70,24 @@ func (v *View) serve(p *peer) bool {
 	withBacklog := f.hasBacklog() && (f.urgent && v.maySpend(newsBurst) || !f.awaitsNext && v.maySpend(backlogBurst))
 	hasNews := len(f.fresh)+len(f.cut) > 0 || f.owesHeard && v.current(p)
 	send := f.owesAnswer || due && hasNews && v.maySpend(newsBurst) || withBacklog && (due || f.pulled)
-	if send {
+	if send || due && v.trickle(f.fresh) {
 		v.sendBatch(p, withBacklog)
 	}
 	return send && withBacklog
+}
+
+// trickle reports whether a congested hub may send some news now, and counts it as sent if so.
+func (v *View) trickle(news []*Item) bool {
+	ofCare := func(it *Item) bool { return !post.AllRoutine(it.topics) }
+	if !v.congested || v.givingWay || v.trickled > v.clock+newsBurst || !slices.ContainsFunc(news, ofCare) {
+		return false
+	}
+	bytes := turnBytes
+	for _, it := range news {
+		bytes += len(it.post)
+	}
+	v.trickled = max(v.trickled, v.clock) + time.Duration(min(bytes, freshBytes))*time.Second/trickleRate
+	return true
 }
 
 // ShareTurn says that something else is about to be sent on a link. A batch that has waited for half its period goes with
@@ -103,7 +119,7 @@ func (v *View) skipping() bool { return v.Shortcuts.Skipping != nil && v.Shortcu
 
 // maySpend reports whether the air can be spared. Only hubs keep count, as every batch goes to one or comes from one.
 func (v *View) maySpend(burst time.Duration) bool {
-	return !v.hub || !v.congested && v.paid <= v.clock+burst
+	return !v.hub || !v.congested && !v.givingWay && v.paid <= v.clock+burst
 }
 
 func (v *View) charge(bytes int) {

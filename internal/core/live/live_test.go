@@ -188,3 +188,20 @@ func TestTwoFullTopicsThatWereTrimmedApartCostLittleToCompare(t *testing.T) {
 func (*bench) Settled() event.Position    { return event.Position{} }
 func (*bench) Outside() []event.Entry     { return nil }
 func (*bench) Opened() (_ silence.Opened) { return }
+
+func TestACongestedHubLetsDosesTrickleThrough(t *testing.T) {
+	b := newBench(t)
+	b.situation.Congested = true
+	sent := 0
+	for n := range 100 { // 200 kB a second
+		if err := b.deliver(writer, wire.PostsNews{}, signed(memberKey, n, 0)); err != nil {
+			t.Fatal(err)
+		}
+		if sent += b.pass(100 * time.Millisecond); sent == 0 {
+			t.Fatal("the first dose is held back")
+		}
+	}
+	if sent > 12 {
+		t.Errorf("it sent %d batches in 10 s", sent)
+	}
+}

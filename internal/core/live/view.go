@@ -80,7 +80,8 @@ type Route struct {
 type Situation struct {
 	Serverless bool
 	Rush       bool                     // the phones have just lost their server, and their handshakes and first copies need the air
-	Congested  bool                     // this hub's copies are being held up, or phones are dialling a server that has come
+	Congested  bool                     // this hub's copies are being held up
+	GivingWay  bool                     // phones are dialling a server that has come
 	Standby    bool                     // so many phones have dialled this one that it should be ready to take over from their hub
 	IsMember   func(event.PhoneID) bool // whether a phone has dialled this one
 	Routes     []Route                  // to hubs, the best first
@@ -100,6 +101,7 @@ type View struct {
 	clock time.Duration
 
 	serverless  bool
+	givingWay   bool
 	congested   bool
 	servedAt    time.Duration // by Time.Running, when a server last came
 	servedUntil time.Duration // by clock, when it last had one
@@ -126,6 +128,7 @@ type View struct {
 	author   author
 	screens  screens
 	paid     time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
+	trickled time.Duration // the same, of those that trickle lets through
 }
 
 // A peer is the phone at the other end of a link.
@@ -231,7 +234,7 @@ func (v *View) Step(s Situation) {
 	if v.serverless && !s.Serverless {
 		v.servedAt, v.helpUntil = v.time.Running, 0
 	}
-	v.serverless, v.congested = s.Serverless, s.Congested
+	v.serverless, v.congested, v.givingWay = s.Serverless, s.Congested, s.GivingWay
 	if !v.serverless { // a server gives what was owed, or says that it cannot
 		v.servedUntil, v.searched = v.clock, false
 		clear(v.words.owed)

@@ -50,7 +50,7 @@ func (l *link) viewRoute() live.Route {
 
 func (m *Mesh) stepView() {
 	s := live.Situation{
-		Serverless: m.serverless() && m.now-m.joinedAt >= aloneAfter, Lag: m.queueing(), Congested: m.now < m.hub.congestedUntil || m.givingWay(),
+		Serverless: m.serverless() && m.now-m.joinedAt >= aloneAfter, Lag: m.queueing(), Congested: m.now < m.hub.congestedUntil, GivingWay: m.givingWay(),
 		IsMember: func(phone event.PhoneID) bool { return m.hub.memberOf(phone) != nil },
 		Stagger:  m.spread(m.perPhone(staggerPerPhone)),
 		Standby:  len(m.hub.members) > 1+min(m.site.phones/4, busyMembers), // one member is the phone itself

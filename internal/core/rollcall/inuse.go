@@ -29,6 +29,9 @@ func (r *RollCall) CallInUse(asker *clients.Session, m *wire.AskRoll, send func(
 		if h == asker.Client || !a.seen || !a.writes || a.stance != wire.InUse || !clients.Expected(h.Member) {
 			continue
 		}
+		if a.vanished != 0 && now-a.vanished > lapseAfter { // every fresh list says which doses it could have given
+			continue
+		}
 		_, called := slices.BinarySearch(named, h.Member.Phone)
 		if !called && !slices.ContainsFunc(charts, a.opened.Has) || *r.vouched.Of(h) >= moment {
 			continue
