@@ -122,12 +122,27 @@ func (k *Keeper) Newest() (checkpoint.Checkpoint, bool) { return k.store.Newest(
 // LastContact is when an earlier server last heard a line, and the pages that it held then, going by the newest
 // checkpoint that says. Both are zero if none does.
 func (k *Keeper) LastContact(line event.PhoneID) (time.Time, event.Spans) {
-	for _, e := range slices.Backward(k.all()) {
-		if contact, heard := e.contacts[line]; heard {
-			return labelTime(contact.Time), contact.Pages
-		}
+	if contact, heard := k.contactOf(line); heard {
+		return labelTime(contact.Time), contact.Pages
 	}
 	return time.Time{}, nil
+}
+
+// LeftAt is the time of LastContact, or zero if that server thought that the phone might hold doses.
+func (k *Keeper) LeftAt(line event.PhoneID) time.Time {
+	if contact, heard := k.contactOf(line); heard && !contact.MayHoldDoses {
+		return labelTime(contact.Time)
+	}
+	return time.Time{}
+}
+
+func (k *Keeper) contactOf(line event.PhoneID) (contact checkpoint.Contact, heard bool) {
+	for _, e := range slices.Backward(k.all()) {
+		if contact, heard = e.contacts[line]; heard {
+			break
+		}
+	}
+	return contact, heard
 }
 
 // labelTime keeps the time of a server with a wild clock within what RFC 3339 can say.

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 )
 
@@ -43,6 +44,7 @@ type Site struct {
 	Time     int64 // Unix seconds
 	Unsafe   func(event.Spans) event.Spans
 	Contacts func() checkpoint.Contacts // of the phones that this server has heard
+	Silences func() []silence.Silence
 }
 
 // A Draft is a checkpoint that lacks its fingerprint and signature.
@@ -143,6 +145,11 @@ func (k *Keeper) draft(site Site, covers event.Spans) *Draft {
 		maps.Copy(contacts, e.contacts)
 	}
 	maps.Copy(contacts, site.Contacts())
+	if site.Silences != nil {
+		for _, s := range site.Silences() {
+			contacts.Doubt(s.Phone)
+		}
+	}
 	return &Draft{
 		checkpoint: checkpoint.Checkpoint{
 			Name: checkpoint.Name{Term: k.history.Term(), Serial: k.serial}, Time: labelTime(site.Time).Unix(),

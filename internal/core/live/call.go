@@ -15,7 +15,8 @@ import (
 const (
 	callLasts = 5 * time.Second
 	// Beyond so many calls at once from one peer, the rest go unanswered.
-	callsPerPeer = 128
+	callsPerPeer  = 128
+	topicsPerCall = 64
 )
 
 // A call is one that has lately come through this phone.
@@ -25,9 +26,9 @@ type call struct {
 	at   time.Duration
 }
 
-// Call asks some phones for a new word. The number must be random.
-func (v *View) Call(number uint64, phones []event.PhoneID) {
-	v.onCall(nil, &wire.Call{Number: number, Phones: phones})
+// Call asks some phones for a new word, with all that they have posted on some topics. The number must be random.
+func (v *View) Call(number uint64, phones []event.PhoneID, topics []post.Topic) {
+	v.onCall(nil, &wire.Call{Number: number, Phones: phones, Topics: topics[:min(len(topics), topicsPerCall)]})
 }
 
 // HasAnswered reports whether a phone has signed a word since a call. Covers then allows for all that the word lists.
@@ -46,7 +47,7 @@ func (v *View) onCall(from *peer, m *wire.Call) {
 			others++
 		}
 	}
-	if others >= callsPerPeer || len(m.Phones) > wire.MaxHeard {
+	if others >= callsPerPeer || len(m.Phones) > wire.MaxHeard || len(m.Topics) > topicsPerCall {
 		return
 	}
 	v.calls = append(v.calls, call{Call: m, from: from, at: v.clock})
@@ -65,15 +66,15 @@ func (v *View) forgetCalls() {
 	v.calls = slices.DeleteFunc(v.calls, func(c call) bool { return v.clock-c.at > callLasts })
 }
 
-// callsToAnswer gives the numbers of the last calls for this phone.
-func (v *View) callsToAnswer() (numbers []uint64) {
+// callsToAnswer gives the numbers of the last calls for this phone, and their topics.
+func (v *View) callsToAnswer() (numbers []uint64, topics []post.Topic) {
 	v.forgetCalls()
-	for _, c := range v.calls {
-		if slices.Contains(c.Phones, v.cfg.Self) {
-			numbers = append(numbers, c.Number)
+	for _, c := range slices.Backward(v.calls) {
+		if slices.Contains(c.Phones, v.cfg.Self) && len(numbers) < post.MaxCalls {
+			numbers, topics = append(numbers, c.Number), append(topics, c.Topics...)
 		}
 	}
-	return numbers[max(len(numbers)-post.MaxCalls, 0):]
+	return numbers, topics
 }
 
 // passOnAnswers sends a word back the way that its calls came. The last answer to a call waits for no turn.

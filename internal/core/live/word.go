@@ -17,6 +17,8 @@ const (
 	signEvery = 30 * time.Second
 	// It looks for records of care among so many of its newest writes.
 	listedAmong = 256
+	// For the topics of a call, it looks through as many as it writes in days.
+	searchedAmong = 8192
 	// So many of a phone's boots are remembered, so that an old word cannot pass for a new one.
 	bootsKept = 8
 )
@@ -47,7 +49,8 @@ func (w *words) latest(phone event.PhoneID) *word {
 // signWord brings the phone's own word up to date.
 func (v *View) signWord() {
 	saved, unposted := v.cfg.Phone.LastSaved()
-	next := post.Word{Phone: v.cfg.Self, Boot: v.cfg.Boot, Calls: v.callsToAnswer(), Unposted: unposted, Listed: v.listOwn(saved)}
+	calls, asked := v.callsToAnswer()
+	next := post.Word{Phone: v.cfg.Self, Boot: v.cfg.Boot, Calls: calls, Unposted: unposted, Listed: v.listOwn(saved, asked)}
 	next.Opened = v.cfg.Phone.Opened()
 	last := v.words.latest(v.cfg.Self)
 	if last != nil && v.clock-last.came < signEvery && last.Unposted == unposted && slices.Equal(last.Listed, next.Listed) &&
@@ -59,40 +62,58 @@ func (v *View) signWord() {
 	v.words.of[v.cfg.Self] = []*word{{Word: next, signed: next.Sign(v.cfg.Site, v.cfg.Secret), came: v.clock}}
 }
 
-// listOwn lists the phone's newest posts on the topics of single charts. It reads each write only once.
-func (v *View) listOwn(saved []event.Event) (listed []post.Listed) {
-	known := v.words.topics
-	v.words.topics = map[event.ID][]post.Topic{}
-	list := func(id event.ID, read func(event.ID) (event.Event, bool)) {
-		topics, ok := known[id]
-		if !ok && len(listed) < post.MaxListed {
-			var e event.Event
-			if e, ok = read(id); ok && len(e.Body) < post.MaxBytes {
-				topics = v.chartTopics(&e)
+// listOwn lists the phone's posts on some topics, and then its newest on those of any single chart.
+func (v *View) listOwn(saved []event.Event, asked []post.Topic) []post.Listed {
+	among := listedAmong
+	if len(asked) > 0 {
+		among = searchedAmong
+	}
+	var wanted, newest []post.Listed
+	list := func(id event.ID, topics []post.Topic, isNew bool) {
+		for _, topic := range topics {
+			if l := (post.Listed{Topic: topic, Boot: id.Boot, Counter: id.Counter}); slices.Contains(asked, topic) {
+				wanted = append(wanted, l)
+			} else if isNew {
+				newest = append(newest, l)
 			}
 		}
-		if ok {
-			v.words.topics[id] = topics
-		}
-		for _, topic := range topics {
-			listed = append(listed, post.Listed{Topic: topic, Boot: id.Boot, Counter: id.Counter})
-		}
 	}
-	for _, id := range v.newestOwn() {
-		list(id, v.cfg.Phone.OwnWrite)
+	for i, id := range v.newestOwn(among) {
+		list(id, v.ownTopics(id), i < listedAmong)
 	}
-	for _, e := range slices.Backward(saved) {
-		list(e.ID, func(event.ID) (event.Event, bool) { return e, true })
+	for _, e := range slices.Backward(saved[max(len(saved)-listedAmong, 0):]) {
+		list(e.ID, v.chartTopics(&e), true)
 	}
+	listed := slices.Concat(wanted, newest)
 	return listed[:min(len(listed), post.MaxListed)]
 }
 
+// ownTopics gives the chartTopics of a write in the outbox, or none if it is too large to post. It seldom has to read it.
+func (v *View) ownTopics(id event.ID) []post.Topic {
+	topics, known := v.words.topics[id]
+	if known {
+		return topics
+	}
+	e, readable := v.cfg.Phone.OwnWrite(id)
+	if !readable {
+		return nil
+	}
+	if len(e.Body) < post.MaxBytes {
+		topics = v.chartTopics(&e)
+	}
+	if v.words.topics == nil || len(v.words.topics) >= 2*searchedAmong {
+		v.words.topics = map[event.ID][]post.Topic{}
+	}
+	v.words.topics[id] = topics
+	return topics
+}
+
 // newestOwn names the end of the outbox, the newest first. Boots have no order, except that this one is the last.
-func (v *View) newestOwn() (ids []event.ID) {
+func (v *View) newestOwn(most int) (ids []event.ID) {
 	outbox, _ := v.cfg.Phone.Outbox()
 	for _, thisBoot := range []bool{true, false} {
 		for _, r := range slices.Backward(outbox) {
-			for counter := r.To; counter >= r.From && len(ids) < listedAmong && thisBoot == (r.Boot == v.cfg.Boot); counter-- {
+			for counter := r.To; counter >= r.From && len(ids) < most && thisBoot == (r.Boot == v.cfg.Boot); counter-- {
 				ids = append(ids, r.At(counter))
 			}
 		}

@@ -137,7 +137,7 @@ func (r *RollCall) lostTogether(lost []*attendance) (n int) {
 }
 
 // Silences lists the phones that may hold doses which this server lacks, given the result of a Call.
-// heardBefore says when an earlier server last heard a line, if that is known.
+// heardBefore says when an earlier server last heard a line, if it is known to have held no dose then.
 func (r *RollCall) Silences(roll Result, heardBefore func(line event.PhoneID) time.Time) []silence.Silence {
 	now := r.clock.Now.Mono
 	until := r.siteTime(now.Truncate(timeStep) + timeStep)

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 // This file joins package checkpoints to the phones and the history.
@@ -61,6 +62,7 @@ func (s *Server) siteToSign() checkpoints.Site {
 			}
 			return s.Unsafe(set)
 		},
+		Silences: func() []silence.Silence { return s.silences(s.rollCall()) },
 		Contacts: func() checkpoint.Contacts {
 			contacts := checkpoint.Contacts{}
 			for _, h := range s.clients.All {

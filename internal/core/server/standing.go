@@ -2,11 +2,9 @@ package server
 
 import (
 	"slices"
-	"time"
 
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/rollcall"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
 
@@ -90,11 +88,7 @@ func (s *Server) shown(standing Standing) Standing {
 
 // silences is all that may hide a dose from a chart: silent phones, records that await review, and skipped writes.
 func (s *Server) silences(roll rollcall.Result) []silence.Silence {
-	heardBefore := func(line event.PhoneID) time.Time {
-		at, _ := s.checkpoints.LastContact(line)
-		return at
-	}
-	all := append(s.roll.Silences(roll, heardBefore), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
+	all := append(s.roll.Silences(roll, s.checkpoints.LeftAt), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
 	if !s.working() {
 		all = append(all, s.history.SkippedDoses()...)
 	}

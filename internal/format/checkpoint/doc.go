@@ -44,6 +44,7 @@
 //
 // On the air and in a store it is an issue: `[[site, [server, certificate], [term, serial], time, covers, events, fingerprint,
 // signature], contacts, signature]`. `contacts` is deflated: for each line of the roster, `[line, how many seconds before time
-// it was heard, the pages that it held readable]`. The last signature is of `lifeboat 1 contacts\n` and `[[term, serial],
+// it was heard, the pages that it held readable]`, and after that list, each line that may hold doses.
+// The last signature is of `lifeboat 1 contacts\n` and `[[term, serial],
 // contacts]`.
 package checkpoint

@@ -1,6 +1,9 @@
 package wire
 
-import "lifeboat/internal/model/event"
+import (
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/model/event"
+)
 
 // A phone that has only just left reach has not been missed yet. So a form for a dose calls the roll of the phones that
 // could have given it: through the server with AskRoll, or through hubs with Call.
@@ -46,4 +49,5 @@ type Call struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint64   // it is random, so that no hub can have had it answered beforehand
 	Phones []event.PhoneID
+	Topics []post.Topic // the word lists the posts of these first, however old they are
 }

@@ -40,6 +40,11 @@ func Decode(data []byte, v any) error { return fromPeer.Unmarshal(data, v) }
 // DecodeStored is Decode for bytes that this program wrote and a checksum vouches for. Its lists may be of any length.
 func DecodeStored(data []byte, v any) error { return fromDisk.Unmarshal(data, v) }
 
+// DecodeFirst is Decode for the first of several values. It gives the bytes that follow.
+func DecodeFirst(data []byte, v any) (rest []byte, err error) {
+	return fromPeer.UnmarshalFirst(data, v)
+}
+
 // DecodeFirstStored is DecodeStored for the first of several values. It returns the bytes that follow.
 func DecodeFirstStored(data []byte, v any) (rest []byte, err error) {
 	return fromDisk.UnmarshalFirst(data, v)

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/live"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -96,6 +97,10 @@ func (c *check) fetchThrough(charts []event.Entity, through event.Position, engi
 func (c *check) callThroughHubs(who clinic.Summary) phrase.Phrase {
 	r := &c.roll
 	var awaited []event.PhoneID
+	var care []post.Topic
+	for _, chain := range who.Chains {
+		care = append(care, topics.Care(chain)...)
+	}
 	staff := c.staffOf(c.wardsOf(who.Chains), c.visitorsOf(who.Chains))
 	c.view(func(v *live.View) {
 		for _, m := range staff {
@@ -105,7 +110,7 @@ func (c *check) callThroughHubs(who clinic.Summary) phrase.Phrase {
 		}
 		if len(awaited) > 0 && r.asked.IsZero() {
 			r.asked = time.Now()
-			v.Call(r.number, awaited)
+			v.Call(r.number, awaited, care)
 		}
 	})
 	if len(awaited) > 0 {

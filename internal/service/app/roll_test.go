@@ -90,14 +90,7 @@ func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
 		inWard(t, func(t *testing.T, w *darkWard) {
 			w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 			w.amal.write("P-2", "drug_order", morphineOrder)
-			w.hub.Do(func(p *phone.Phone, _ clock.Now) {
-				p.Mesh().View().Topics = func(e *event.Event) []post.Topic {
-					if strings.Contains(string(e.Body), "morphine") {
-						return nil
-					}
-					return topics.Of(e)
-				}
-			})
+			w.hubWithholds("morphine")
 			w.work(time.Minute)
 			w.loseServer()
 			w.amal.write("P-1", "drug_dose", morphineDose)
@@ -191,15 +184,21 @@ func TestADoseUnderNoOrderIsAskedAboutWhileAPhoneHasJustBeenLost(t *testing.T) {
 
 // The order's next dose is due nearly four hours after the outage. Amal's phone is not heard again.
 func TestAPhoneThatLeftInAnOutageMayHoldADoseThatWasFarTooEarly(t *testing.T) {
-	for _, wentHomeBefore := range []bool{false, true} {
-		inWard(t, func(_ *testing.T, w *darkWard) {
+	for _, left := range []string{"in the outage", "for home, hours before", "in use, hours before"} {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			t.Log("it left", left)
 			w.cfg.Dealer = unlock.NewDealer([32]byte{1})
 			w.replace()
 			w.work(time.Minute)
 			w.startHub("store", "office")
 			want := drugs.DueUnknown
-			if wentHomeBefore {
+			switch left {
+			case "for home, hours before":
 				want = drugs.DueYes
+			case "in use, hours before":
+				w.fitRadio(&w.amal).setReach(false)
+			}
+			if left != "in the outage" {
 				w.amal.Close()
 				time.Sleep(150 * time.Minute)
 			}
@@ -214,4 +213,51 @@ func TestAPhoneThatLeftInAnOutageMayHoldADoseThatWasFarTooEarly(t *testing.T) {
 			w.wantEverywhere(want)
 		})
 	}
+}
+
+func (w *darkWard) hubWithholds(drug string) {
+	w.hub.Do(func(p *phone.Phone, _ clock.Now) {
+		p.Mesh().View().Topics = func(e *event.Event) []post.Topic {
+			if strings.Contains(string(e.Body), drug) {
+				return nil
+			}
+			return topics.Of(e)
+		}
+	})
+}
+
+func TestADoseFormFindsAWithheldDoseThatItsAuthorNoLongerLists(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.hubWithholds("morphine")
+		w.loseServer()
+		w.bea.Close()
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		for range post.MaxListed {
+			w.amal.write("P-2", "drug_dose", cefazolinDose)
+		}
+		w.amal.use(time.Minute, onScreen)
+		w.reopen(&w.bea)
+		w.work(time.Minute)
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "may lack some earlier records") {
+			t.Errorf("a second dose draws %q", got)
+		}
+		w.bea.wantDue(drugs.DueUnknown)
+	})
+}
+
+func TestACallCrossesHubs(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.startHub("store", "office")
+		w.startHub("trolley", "A")
+		w.work(time.Minute)
+		w.loseServer()
+		for range 10 {
+			w.work(17 * time.Second)
+			began := time.Now()
+			if got := w.bea.warningsOf(morphineDose); got != "" || time.Since(began) > time.Second/2 {
+				t.Fatalf("the dose draws %q after %v", got, time.Since(began))
+			}
+			w.hub.Close()
+		}
+	})
 }
