@@ -1,12 +1,18 @@
 # R30: a hub can withhold a dose, and say that its phone is heard
 
-**Open.** A review of the project's stated limits listed it.
+**Found by** a review of the project's stated limits. **Fixed.**
 
-**It shows** with no server, if a hub drops a dose's post. Colleagues' apps count its author as heard, and call the dose due.
+**How it showed.** With no server, a hub dropped a dose's post. Colleagues' apps counted its author as heard, and called the dose due.
 
-**Cause.** Word of who has been heard is the hub's own, and is not signed by those phones.
+**Cause.** Word of who had been heard was the hub's own.
 
-**No fix was built.** A signed "heard, up to counter n" is not enough: an app subscribes to some topics only, so it cannot tell a withheld counter from another ward's.
-Each phone would have to sign a fresh digest of its posts on each topic, and each app check one for every phone of its ward every 10 s.
+**Fix.** Each author signs a list of its newest 64 posts of care, with their topics. A chart is in doubt while a listed post has not come, and a phone counts as heard for only 30 s beyond its last new list.
+A form's call has a random number, and the signed answer lists that chart's posts however old they are. See [calling the roll](../calling-the-roll.md).
 
-**Test.** `TestAHubThatWithholdsADoseCannotHaveItCalledDue`, expected to fail.
+**Tests.** `TestAHubThatWithholdsADoseCannotHaveItCalledDue`, which failed before; `TestADoseFormFindsAWithheldDoseThatItsAuthorNoLongerLists`; and `live/word_test.go`, for forged and replayed lists.
+
+**A wrong guess.** A signed "heard, up to counter n" is not enough: an app takes only some topics, so it cannot tell a withheld counter from another ward's.
+
+**Left.** A hub that passes lists and posts on late, in step, keeps a screen behind until a form asks. No phone can be revoked until a server is back.
+
+**Cost.** A phone signs once for each record of care, and every 30 s. Each of its ward's apps is sent that, and checks it.

@@ -1,14 +1,21 @@
 # R4: in or after an outage, a given dose can be plainly due
 
-Partly fixed. A review of the project's stated limits listed it.
+**Found by** a review of the project's stated limits. **Fixed as far as there is evidence.** [Calling the roll](../calling-the-roll.md) has the options, and the argument for what is left.
 
-| Case | Now |
-| --- | --- |
-| Another ward's unheard phone gave it | A phone that has recorded care of a patient on the board in the last 4 hours must be heard too. `TestWithNoServerAPhoneThatHasWrittenOnTheChartMustBeHeard`. To wait for every phone would leave no dose due. |
-| The API, or a phone that is now off, saved it while this app was closed | A hub says how far the history had got 12 to 24 s before it lost the server, by the copies that it holds. An app that is short of that says so. `TestAnAppThatWasClosedSaysThatItLacksADoseFromTheAPI`. A dose that no hub had held is still missed. |
-| Its phone left reach under 25 s ago, or 15 s with a server | **Open.** `TestADoseFormKnowsAtOnceThatAPhoneHasLeftReach` is expected to fail. The form could have the ward's phones polled, which was not tried. |
-| It was over 2 hours early, or under no order | Kept. Off-shift phones are unheard after every restart, so without a bound each restart would doubt every order. |
+| Case | Cause | Fix | Test in `app/roll_test.go` |
+| --- | --- | --- | --- |
+| Its phone left reach under 25 s ago | Silence takes time to notice. | The form calls each phone that could have given it, through the server or through hubs. | `TestADoseFormKnowsAtOnceThatAPhoneHasLeftReach` |
+| Another ward's unheard phone gave it | Only a phone that had written on the chart counted. | A phone also says which charts of other wards it has opened. | `TestAnotherWardsPhoneThatHadOpenedTheChartMustBeHeard` |
+| The API saved it as the server died | It has no author to post it, and hubs spoke only of what was 12 s old. | Each phone that holds it names its chart and position. | `TestADoseThatTheAPISavedAsTheServerDiedIsNotPlainlyDue` |
+| It was over 2 hours early | The doubt after an outage had a fixed end. | For a phone that had not gone home, that end follows the clock. Checkpoints carry that through a restart. | `TestAPhoneThatLeftInAnOutageMayHoldADoseThatWasFarTooEarly` |
+| It was under no order | Only orders were doubted. | The form warns for 4 hours. | `TestADoseUnderNoOrderIsAskedAboutWhileAPhoneHasJustBeenLost` |
 
-The first two tests fail on 0.7.0.
+Each test failed before its fix. Two earlier fixes stay: `TestWithNoServerAPhoneThatHasWrittenOnTheChartMustBeHeard` and `TestAnAppThatWasClosedSaysThatItLacksADoseFromTheAPI`.
 
-**Cost.** In an outage, more doses say Ask if given for patients whom another ward has just had. Hubs are asked about those phones too.
+**Found on the way.** With a server and no fault at all, a form missed a colleague's dose of the last 4 s, since it went by the last sync. It now fetches the chart after the call: `TestADoseFormKnowsOfADoseThatWasRecordedAMomentAgo`.
+
+**What failed.** At first phones named only the last term's records from the API. Story 1551 of the judge replaced the server and then lost the replacement, and the dose was due again.
+A flag in every `Echo` put an idle phone 20 bytes over a tested limit, so the call has a message of its own.
+
+**Cost.** Recording a dose waits for about three round trips, or for 3 s if a phone does not answer. Each called phone gets one small message, and sends one.
+After an outage, the first dose of each order says Ask if given in a ward whose phone has stayed away. A server of 0.7.0 cannot read the contacts of a checkpoint that names such a phone.

@@ -26,7 +26,7 @@ type lastSaved struct {
 type savedWrite struct {
 	event    event.Event
 	position event.Position
-	until    int64 // by the site's time; zero until expire has seen it
+	until    time.Duration // by the monotonic clock; zero until expire has seen it
 }
 
 // noteSaved takes a write that has become safe.
@@ -47,11 +47,11 @@ func (o *outbox) noteSaved(w *pending) {
 
 // expire drops the writes that a server has had long enough to pass on. It is called while the phone has one.
 // The time runs from when a write was saved, which may be long after it was made.
-func (s *lastSaved) expire(siteTime int64) {
+func (s *lastSaved) expire(now time.Duration) {
 	for i := len(s.writes) - 1; i >= 0 && s.writes[i].until == 0; i-- {
-		s.writes[i].until = siteTime + savedNewsFor.Milliseconds()
+		s.writes[i].until = now + savedNewsFor
 	}
-	for len(s.writes) > 0 && siteTime > s.writes[0].until {
+	for len(s.writes) > 0 && now > s.writes[0].until {
 		s.dropOldest()
 	}
 }

@@ -39,7 +39,7 @@ func (p *Phone) drainMesh(now clock.Now) {
 	self, listed := p.roster.Member(p.outbox.next.Phone)
 	revoked := self.Revoked || p.link != nil && p.link.revoked
 	if p.served(now) {
-		p.outbox.saved.expire(p.SiteTime(now))
+		p.outbox.saved.expire(now.Mono + now.Skipped)
 		p.noteSettled(now)
 	}
 	var copied stretch.Ranges

@@ -14,4 +14,6 @@
 //
 // A digest's newest mark covers 8 posts, and each older one covers four times as many, up to 64. A batch's writes, each after
 // its length, are one zstd frame whose dictionary is the last 32 KiB that went the same way.
+//
+// A [Word] is signed in the same way as a post, after `lifeboat 1 word\n`.
 package post
