@@ -16,3 +16,4 @@ A form's call has a random number, and the signed answer lists that chart's post
 **Left.** A hub that passes lists and posts on late, in step, keeps a screen behind until a form asks. No phone can be revoked until a server is back.
 
 **Cost.** A phone signs once for each record of care, and every 30 s. Each of its ward's apps is sent that, and checks it.
+With 180 phones and 60 writes a second (`channel-jams` without its jam), an outage took 57% of the air, against 55% before. That is one run of each.
