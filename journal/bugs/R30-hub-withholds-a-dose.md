@@ -13,6 +13,8 @@ A form's call has a random number, and the signed answer lists that chart's post
 
 **A wrong guess.** A signed "heard, up to counter n" is not enough: an app takes only some topics, so it cannot tell a withheld counter from another ward's.
 
+**What failed.** At first only the post itself ended the wait. In 1 of 1,500 simulated schedules a listed write was saved and never posted, and its chart would have stayed in doubt. The record from a server now does too: `TestAListedDoseThatCameFromTheServerIsNotWaitedFor`.
+
 **Left.** A hub that passes lists and posts on late, in step, keeps a screen behind until a form asks. No phone can be revoked until a server is back.
 
 **Cost.** A phone signs once for each record of care, and every 30 s. Each of its ward's apps is sent that, and checks it.

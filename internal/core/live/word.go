@@ -158,6 +158,12 @@ func (v *View) noteOwed(w *word) {
 	}
 }
 
+// Excuse stops waiting for those of a topic's posts whose writes the app has had from a server. A hub may pass on a word
+// from before that server came, and its author does not post a saved write again.
+func (v *View) Excuse(topic post.Topic, has func(event.ID) bool) {
+	maps.DeleteFunc(v.words.owed[topic], func(id event.ID, _ bool) bool { return has(id) })
+}
+
 // reviewOwed follows a change in the screens' topics.
 func (v *View) reviewOwed() {
 	maps.DeleteFunc(v.words.owed, func(topic post.Topic, _ map[event.ID]bool) bool { return !v.screens.topics[topic] })

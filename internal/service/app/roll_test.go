@@ -261,3 +261,14 @@ func TestACallCrossesHubs(t *testing.T) {
 		}
 	})
 }
+
+func TestAListedDoseThatCameFromTheServerIsNotWaitedFor(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.hubWithholds("morphine")
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.work(6 * time.Second)
+		w.loseServer()
+		w.work(time.Minute)
+		w.bea.wantDue(drugs.DueYes)
+	})
+}

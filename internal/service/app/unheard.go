@@ -58,7 +58,11 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 	}
 	a.view(func(v *live.View) {
 		for _, chain := range chains {
+			filed := func(id event.ID) bool {
+				return slices.ContainsFunc(a.files().History(chain), func(e event.Entry) bool { return e.ID == id && e.Body != nil })
+			}
 			for _, topic := range topics.Care(chain) {
+				v.Excuse(topic, filed)
 				if v.CatchingUp(topic) {
 					b.partial = stillCatchingUp
 				} else if !v.Covers(topic) {
