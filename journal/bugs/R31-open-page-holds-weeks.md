@@ -1,10 +1,10 @@
-# R31: at a quiet site, a lost phone reveals weeks of records (open)
+# R31: at a quiet site, a lost phone reveals weeks of records
 
 **Found by** a review of the project's records.
 
 **Cause.** Only a closed page is cut into shares, and a page closes at 16,384 records or with its term.
 
-**Tried.** The server opened a new term once the open page's first record was a day old. These are the readable records on each of eight phones after 14 days, with notes of 32 random digits.
+**The first try.** The server opened a new term once the open page's first record was a day old. These are the readable records on each of eight phones after 14 days, with notes of 32 random digits.
 
 | Records a day | Without it | With it | A phone's bytes, without and with |
 | --- | --- | --- | --- |
@@ -18,6 +18,18 @@
 - Most sites would get a new term every day. By the code, `RollCall.Silences` takes the last term's opening for the end of an outage, so one unheard phone would put every dose in doubt again each day.
   `lastshift.go`, `directory.go` and `reach.go` read a new term in the same way.
 
-**Next.** Have those go by the term in which the roll call began, then close by age and count, and soak it.
+**Fix.** Both causes are mended. The roll call and the doubts of doses go by when the roll call began, and not by the last term's opening. That also ends a needless doubt after a long roster log or an import.
+A page that is a day old is compressed off the server's thread once an hour, only to weigh it, and is closed once it is large enough to be coded.
 
-**Test.** `TestAQuietSitesPhoneForgetsLastWeeksRecords`, which is expected to fail.
+**A wrong guess.** 256 records were taken to be enough for 2 KiB. Bare pulses and temperatures take about 3 bytes each, so each day's page stayed readable for good.
+
+| Records a day | Readable after 14 days: random notes | Pulses, closed by count | Pulses, closed by weight |
+| --- | --- | --- | --- |
+| 3 | 42 | 42 | 42 |
+| 20 | 40 | 280 | 280 |
+| 100 | 0 | 1,400 | 200 |
+| 400 | 0 | 5,600 | 800 |
+
+**Tests.** `internal/core/server/quietpage_test.go`. The first was expected to fail, and the one of doubts was seen to fail without its fix.
+
+**Cost and limits.** A quiet site has up to one more term a day. A page's first records stay readable until its last are a day old, so for two days. Less than 2 KiB stays readable however old it is.

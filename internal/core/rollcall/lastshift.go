@@ -42,7 +42,7 @@ func lastWriters(stamps map[event.PhoneID]int64) LastShift {
 // ReadLastShift returns a job that reads the end of the history, or nil if none is needed. There is another if more of
 // that comes. Most roll calls are over before the first. Its result must be given to NoteLastShift.
 func (r *RollCall) ReadLastShift() func() LastShift {
-	if r.over || r.reading || r.terms.Age() < StragglerGrace {
+	if r.over || r.reading || r.terms.RollCallAge() < StragglerGrace {
 		return nil
 	}
 	source := r.endOfEarlierTerms().Intersect(r.history.Ledger.Known())

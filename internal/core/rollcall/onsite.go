@@ -42,12 +42,12 @@ func (r *RollCall) endOutage() {
 
 // leftInServersOutage gives the phones that this server has never heard, and that may have been on the site while there was no server.
 func (r *RollCall) leftInServersOutage(heardBefore func(line event.PhoneID) time.Time) (left []roster.Member) {
-	if r.terms.Age() <= staysAwayAfter {
+	if r.terms.RollCallAge() <= staysAwayAfter {
 		return nil
 	}
 	members := r.history.Roster.Members()
 	if r.goneHome == nil {
-		r.goneHome = goneHome(members, heardBefore, time.UnixMilli(r.clock.Believed()).Add(-r.terms.Age()))
+		r.goneHome = goneHome(members, heardBefore, time.UnixMilli(r.clock.Believed()).Add(-r.terms.RollCallAge()))
 	}
 	for _, m := range members {
 		h := r.clients.Line(m.Line)

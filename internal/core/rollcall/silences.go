@@ -143,7 +143,7 @@ func (r *RollCall) Silences(roll Result, heardBefore func(line event.PhoneID) ti
 	until := r.siteTime(now.Truncate(timeStep) + timeStep)
 	var all []silence.Silence
 	var ended int64 // the last outage that some phone has not been heard since
-	termOrOutage := r.siteTime(max(now-r.terms.Age(), r.outage.ended))
+	termOrOutage := r.siteTime(max(now-r.terms.RollCallAge(), r.outage.ended))
 	if len(roll.Unheard) > 0 {
 		ended = termOrOutage
 	}

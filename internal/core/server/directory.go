@@ -289,5 +289,5 @@ func (s *Server) heardThoseAwake() bool {
 
 // awakeHaveAnswered does not wait for the roll call, which at night takes a whole sync period.
 func (s *Server) awakeHaveAnswered() bool {
-	return s.roll.Over() || s.terms.Age() >= rollcall.StragglerGrace
+	return s.roll.Over() || s.terms.RollCallAge() >= rollcall.StragglerGrace
 }

@@ -91,7 +91,7 @@ func (s *Server) awaitingReports() bool {
 // Thin says how much is short of copies, and warns if that is not being put right.
 func (s *Server) Thin() Thin {
 	// Until the phones that are awake have answered, a census shows only that they have not.
-	if s.writes.recopier.Early() && (s.terms.Age() < rollcall.StragglerGrace || !s.awaitingReports()) {
+	if s.writes.recopier.Early() && (s.terms.RollCallAge() < rollcall.StragglerGrace || !s.awaitingReports()) {
 		return Thin{}
 	}
 	t := Thin{Entries: s.writes.recopier.Thin()}

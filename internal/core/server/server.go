@@ -101,6 +101,7 @@ type Server struct {
 	began       time.Duration // when the server was opened
 	jobsOut     int           // how many jobs the host has not finished
 	epoch       int           // counts reloads; a job from an earlier one is dropped
+	openPage    openPage
 	rivalKeys   rivalKeys
 	groupsDealt bool   // a phone of 0.7.0 has been given its groups' secrets, and the roster is yet to say so
 	lateDeal    int64  // as stored under lateDealKey, in Unix milliseconds

@@ -61,6 +61,7 @@ type Terms struct {
 	lastArrival time.Duration // when a client last connected, or took a step in its handshake
 	firstOpened time.Duration // this counts the time for which the machine slept
 	openedAt    time.Duration
+	calledAt    time.Duration // when the last roll call began
 	reopenAt    time.Duration // no term is opened before then
 	backoff     time.Duration
 }
@@ -80,6 +81,10 @@ func (t *Terms) Last() event.Term { return t.last }
 
 // Age is how long ago the last term was opened.
 func (t *Terms) Age() time.Duration { return t.now() - t.openedAt }
+
+// RollCallAge is how long ago the term was opened in which the last roll call began. A server that only goes on in a new
+// term has had no outage, so this runs on.
+func (t *Terms) RollCallAge() time.Duration { return t.now() - t.calledAt }
 
 // JustOpened reports whether another term, if opened now, could be numbered ahead of the clock.
 func (t *Terms) JustOpened() bool { return t.Age() < termEvery }
@@ -168,6 +173,9 @@ func (t *Terms) Begin(logEnd *roster.Logged) bool {
 		t.firstOpened = t.now() + t.clock.Now.Skipped
 	}
 	t.openedAt = t.now()
+	if t.first == 0 {
+		t.calledAt = t.openedAt
+	}
 	t.open = term
 	t.last = term
 	t.first = cmp.Or(t.first, term)
