@@ -15,17 +15,17 @@ import (
 // A chart whose fold panics is marked, and the others are folded as usual. Nothing is known of it, so it has a row at
 // the top of every ward's board or in the list of blood, and every answer has an exception that counts it.
 
-const (
-	unfoldedPrefix = "unfolded/" // then a band
-	alertUnfolded  = "unfolded"
-)
+const unfoldedPrefix = "unfolded/" // then a band
+
+// AlertUnfolded is the kind of that mark.
+const AlertUnfolded = "unfolded"
 
 // unfoldedItems stands in for the items of such a chart.
 func (p projection) unfoldedItems(entity event.Entity) (_ items, err error) {
 	made := items{unfoldedPrefix + bandOf(entity): {1}}
 	chains := []event.Entity{entity}
 	alerts := []record.Alert{{
-		ID: alertUnfolded, Kind: alertUnfolded, Entity: entity, Events: []event.ID{},
+		ID: AlertUnfolded, Kind: AlertUnfolded, Entity: entity, Events: []event.ID{},
 		Text: phrase.Say("alert.unfolded"), Remedy: phrase.Say("remedy.export"),
 	}}
 	switch p.name {

@@ -22,8 +22,13 @@ import (
 // byteOrderMark begins a CSV file, since spreadsheets take one without it for Latin-1.
 const byteOrderMark = "\ufeff"
 
-// rowInDoubt follows the standing in the rows of a chart whose fold was cut short.
-const rowInDoubt = "; the chart is too large to sum up, so this row may be wrong"
+// ofRow gives the words that follow the standing in a row.
+func (d doubt) ofRow() string {
+	if d == noDoubt {
+		return ""
+	}
+	return "; " + string(d) + ", so this row may be wrong"
+}
 
 var columns = []string{
 	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
@@ -45,10 +50,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
 		by := r.Field("by")
-		label := standing.label()
-		if charts.doubts(e) {
-			label += rowInDoubt
-		}
+		label := standing.label() + charts.doubtOf(e).ofRow()
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),

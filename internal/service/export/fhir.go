@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
 // writeFHIR writes the standing, and then each event with its provenance. A patient or a blood unit, as it is now,
@@ -12,8 +13,11 @@ import (
 func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	tag := coding(ownSystem+"standing", standing.State, standing.label())
 	sure := member{"meta", fixed(object{{"tag", list{tag}}})}
-	doubt := coding(ownSystem+"standing", record.AlertTooLarge, "the chart is too large to sum up, so this resource's status and subject may be wrong")
-	unsure := member{"meta", fixed(object{{"tag", list{tag, doubt}}})}
+	metas := map[doubt]member{noDoubt: sure}
+	for why, code := range map[doubt]string{tooLarge: record.AlertTooLarge, unfolded: cases.AlertUnfolded} {
+		mark := coding(ownSystem+"standing", code, string(why)+", so this resource's status and subject may be wrong")
+		metas[why] = member{"meta", fixed(object{{"tag", list{tag, mark}}})}
+	}
 	encode := func(lines []byte, meta member, resources ...object) []byte {
 		for _, resource := range resources {
 			lines = append(appendResource(lines, resource, meta), '\n')
@@ -25,6 +29,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	}
 	entities := entityMapper{now: standing.At, written: map[event.Entity]bool{}}
 	charts := newGuide(src, nil, entities.fold)
+	charts.standIn = entities.standIn
 	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
 		heads, err := charts.prepare(entries)
 		return func(lines []byte, e *event.Entry) []byte {
@@ -35,10 +40,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 				resources = eventResources(r, chart, charts.unitsOf(r))
 				resources = append(resources, provenance(r, resources))
 			})
-			meta := sure
-			if charts.doubts(e) {
-				meta = unsure
-			}
+			meta := metas[charts.doubtOf(e)]
 			return encode(encode(lines, meta, heads[e]...), meta, resources...)
 		}, err
 	})

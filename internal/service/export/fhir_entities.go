@@ -54,6 +54,19 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 	return n, nil
 }
 
+// standIn gives a patient or a unit with only its key, so that its records have something to refer to.
+func (m entityMapper) standIn(entity event.Entity) []object {
+	entity = clinic.Meant(entity)
+	if !record.Folded(entity) || m.written[entity] {
+		return nil
+	}
+	m.written[entity] = true
+	if entity.Type == record.PatientType {
+		return []object{patient(clinic.Summary{Key: entity.Key}, nil)}
+	}
+	return []object{product(&blood.Unit{Key: entity.Key, Fate: blood.FateUnknown}, m.now)}
+}
+
 // allergiesInDoubt gives a patient those that are recorded on another's chart, until staff have sorted the two.
 func allergiesInDoubt(key string, allergies []drugs.Allergy) (all []object) {
 	for i, a := range allergies {

@@ -1,13 +1,14 @@
 package export
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/export/jsontext"
@@ -28,25 +29,43 @@ func newFolder(src Source, need clinic.Need) folder {
 	return folder{site: cases.SiteOf(src, nil), kin: src.Kin, read: src.HeldCharts(), need: need}
 }
 
-// begin gives the site for one fold.
-func (f folder) begin(read event.ChartReader, need clinic.Need) (clinic.Site, *abridge.Allowance) {
+// A doubt says why what is told of a chart may be wrong. One such chart must not keep the others from being exported.
+type doubt string
+
+const (
+	noDoubt  doubt = ""
+	tooLarge doubt = "the chart is too large to sum up"
+	unfolded doubt = "the chart could not be worked out"
+)
+
+// try runs one fold. If that panics, it has no result, and the doubt is unfolded.
+func (f folder) try(read event.ChartReader, fold func(clinic.Site) error) (doubt, error) {
 	site, read := cases.WithKin(f.site, read, f.kin)
-	return site.Within(read, need)
+	site, allowance := site.Within(read, f.need)
+	err := contain.Call(func() error { return fold(site) })
+	switch {
+	case errors.Is(err, contain.ErrPanic):
+		return unfolded, nil
+	case allowance.Cut():
+		return tooLarge, err
+	}
+	return noDoubt, err
 }
 
-// family folds a key's patient, and those whose charts must be read with theirs. It reports whether records that they
-// rest on were left out, which it first tries to avoid by leaving out attachments.
-func (f folder) family(key string) (family []clinic.Case, cut bool, err error) {
-	fold := func(read event.ChartReader, need clinic.Need) {
-		site, allowance := f.begin(read, need)
+// family folds a key's patient, and those whose charts must be read with theirs. If they are too large, it tries again
+// without attachments.
+func (f folder) family(key string) (family []clinic.Case, why doubt, err error) {
+	fold := func(site clinic.Site) (err error) {
 		family, _, err = site.Cases(key)
-		cut = allowance.Cut()
+		return err
 	}
-	fold(f.read, f.need)
-	if cut {
-		fold(f.readLightly, f.need)
+	if why, err = f.try(f.read, fold); why == tooLarge {
+		why, err = f.try(f.readLightly, fold)
 	}
-	return family, cut, err
+	if why == unfolded {
+		family = []clinic.Case{{Summary: clinic.Summary{Key: key}}}
+	}
+	return family, why, err
 }
 
 func (f folder) readLightly(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {

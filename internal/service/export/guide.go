@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -26,8 +27,7 @@ type notes struct {
 	countsFor map[event.ID]event.ID // as in clinic.Outcome
 	// heads is the resources of the patients or the units, until they have been written.
 	heads []object
-	// cut is set if the fold had no room for all the records that it rests on.
-	cut bool
+	doubt doubt
 
 	size   int
 	usedIn int // the last stretch that needed them
@@ -39,6 +39,7 @@ type notes struct {
 type guide struct {
 	charts   folder
 	fold     func(clinic.Site, event.Entity) (*notes, error)
+	standIn  func(event.Entity) []object // the heads of a chart that is unfolded, in a format that has heads
 	byEntity map[event.Entity]*notes
 	size     int
 	room     int
@@ -77,12 +78,21 @@ func (g *guide) learn(entity event.Entity) (*notes, error) {
 	if n := g.byEntity[entity]; n != nil {
 		return n, nil
 	}
-	site, allowance := g.charts.begin(g.charts.read, g.charts.need)
-	n, err := g.fold(site, entity)
+	var n *notes
+	why, err := g.charts.try(g.charts.read, func(site clinic.Site) (err error) {
+		n, err = g.fold(site, entity)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	n.cut = allowance.Cut()
+	if why == unfolded {
+		n = &notes{Amendments: &clinic.Amendments{}}
+		if g.standIn != nil {
+			n.heads = g.standIn(entity)
+		}
+	}
+	n.doubt = why
 	n.size = notesSize + n.Size() + len(n.orders) + len(n.ends) + len(n.countsFor)
 	g.size += n.size
 	g.byEntity[entity] = n
@@ -117,9 +127,12 @@ func (g *guide) record(e *event.Entry) (*record.Record, *notes) {
 	return n.Record(e), n
 }
 
-// doubts reports whether any of an entry's charts was too large to fold.
-func (g *guide) doubts(e *event.Entry) bool {
-	return slices.ContainsFunc(e.Entities, func(entity event.Entity) bool { return g.byEntity[entity].cut })
+// doubtOf gives the first doubt of an entry's charts.
+func (g *guide) doubtOf(e *event.Entry) (why doubt) {
+	for _, entity := range e.Entities {
+		why = cmp.Or(why, g.byEntity[entity].doubt)
+	}
+	return why
 }
 
 // unitsOf gives the key of each bag that a record names.

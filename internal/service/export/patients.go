@@ -83,14 +83,11 @@ func (l *lister) familyRows(key string) (rows []patientRow, _ error) {
 	if known, ok := l.tied.Load(record.KeyOf(key)); ok {
 		return known.([]patientRow), nil
 	}
-	family, cut, err := l.charts.family(key)
+	family, why, err := l.charts.family(key)
 	if err != nil {
 		return nil, err
 	}
-	label := l.standing.label()
-	if cut { // which must not keep the other patients from being listed
-		label += rowInDoubt
-	}
+	label := l.standing.label() + why.ofRow()
 	var wristbands []string
 	for _, c := range family {
 		wristbands = append(wristbands, c.Keys...)
