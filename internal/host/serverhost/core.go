@@ -24,7 +24,7 @@ const (
 )
 
 // A core runs one server.Server. One goroutine feeds it its inputs and drains it, another syncs the store, and
-// workers run its jobs. The first never waits for a disk or a peer.
+// workers run its jobs. The first never waits for a sync or a peer, nor long for a read.
 type core struct {
 	clock   clock.Source
 	commits *committer
@@ -35,7 +35,6 @@ type core struct {
 	running sync.WaitGroup
 	callers otherReleases
 	relays  relays
-	turns   turnWatch
 	// transferring is set while the server has long messages on the air, for which a rehearsal makes way.
 	transferring atomic.Bool
 	hooks
@@ -55,6 +54,8 @@ type hooks struct {
 	hasPeers func() bool
 	// drained sees the server after each drain, before anything is sent.
 	drained func(*server.Server)
+	// turns times each turn, for the host and for the reads that the server makes.
+	turns *turnWatch
 	// turn is as Config.Turn.
 	turn func(work func())
 }

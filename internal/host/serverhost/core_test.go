@@ -35,7 +35,7 @@ func TestALinkReadsOnWhileTheServerIsBusy(t *testing.T) {
 		random, st, source := rand.NewChaCha8([32]byte{1}), memstore.New(), clock.System()
 		identity := must(trust.NewServer(must(trust.NewSecret(random)), "test", 0, random))
 		s := must(server.Open(st, memstore.NewFileCache(), server.Config{Identity: identity}, source()))
-		c := startCore(s, st, source, 1, hooks{hasPeers: func() bool { return false }, drained: func(*server.Server) {}}, slog.New(slog.DiscardHandler))
+		c := startCore(s, st, source, 1, alone(new(turnWatch)), slog.New(slog.DiscardHandler))
 		defer c.stop()
 		link, busy := make(inbound, 10), make(chan struct{})
 		defer close(link)
@@ -51,4 +51,8 @@ func TestALinkReadsOnWhileTheServerIsBusy(t *testing.T) {
 			t.Errorf("%d messages are unread", len(link))
 		}
 	})
+}
+
+func alone(turns *turnWatch) hooks {
+	return hooks{hasPeers: func() bool { return false }, drained: func(*server.Server) {}, turns: turns}
 }

@@ -27,14 +27,16 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
 	cfg.HandoverKeys = h.folder.Identity.HandoverKeys()
 	cfg.Dealer = h.dealer
-	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
+	turns := new(turnWatch)
+	s, err := server.Open(loopStore{h.store, turns}, loopCache{h.folder.FileCache, turns}, cfg, h.Now())
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
 	if h.cfg.Opened != nil {
 		h.cfg.Opened(s)
 	}
-	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turn: h.cfg.Turn}, h.cfg.Log)
+	ties := hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turns: turns, turn: h.cfg.Turn}
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, ties, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()
 	defer h.setRole(role{})

@@ -52,7 +52,7 @@ func (h *Host) rehearsePart(ctx context.Context, live *core, of event.Spans, res
 	if err != nil {
 		return err
 	}
-	alone := hooks{hasPeers: func() bool { return false }, drained: func(*server.Server) {}}
+	alone := hooks{turns: new(turnWatch), hasPeers: func() bool { return false }, drained: func(*server.Server) {}}
 	r := &scratchRebuild{live: live, of: of, relays: map[server.Conn][]*relay{}}
 	r.scratch = startCore(s, disk.Store, h.cfg.Clock, cfg.Workers, alone, h.cfg.Log)
 	defer r.scratch.stop()

@@ -42,7 +42,7 @@ func (h *Host) Fault() error {
 	}
 	turns := &h.spareTurns
 	if current, _ := h.currentRole(); current.core != nil {
-		turns = &current.core.turns
+		turns = current.core.turns
 	}
 	return cmp.Or(h.store.failure(), turns.over(stuckAfter))
 }
