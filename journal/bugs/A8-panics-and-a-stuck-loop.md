@@ -1,12 +1,13 @@
 # A8. Nothing contained a panic or a stuck loop
 
-**Found by** a review, by reading. **Fixed, but for the reads listed last.** No record is known that makes a fold panic, so the tests plant one.
+**Found by** a review, by reading. **Fixed.** No record is known that makes a fold panic, so the tests plant one.
 
 **Panics.** Folds run on goroutines that nobody recovers, so one bad record would have ended the server after every restart, and its replacement too.
 
 - The summaries mark that chart. It has a row with an `unfolded` alert at the top of every ward's board, and reports and searches have an exception that counts it.
 - The list of charts in use takes it to be in use, and leaves nothing out of it.
-- The app's board treats it as a chart that cannot be read. A screen, a search or an export that folds it fails with an error.
+- The app's board treats it as a chart that cannot be read. A screen or a search that folds it fails with an error.
+- An export goes on. It has that chart's records as they were written, each marked, and a patient with only a wristband for them to refer to.
 
 Recovering around all of the server's jobs was rejected: a part whose job never finishes would stall in silence, which is worse than a restart.
 
@@ -20,5 +21,17 @@ To find the loop's reads, a patched store logged its callers through all the tes
 
 **Tests.** `TestAChartWhoseFoldPanicsIsMarkedAndHarmsNoOther`, `TestAChartThatCannotBeJudgedIsInUseAndIsKeptWhole`, `TestACallThatPanicsFailsAndLeavesTheAppRunning` and `TestAStuckServerSaysSoAndHoldsNobodyPastTheirDeadline`.
 
-**Left.** The loop still reads the disk to join a fetched run with its stored parts, to look up an old event's stamps, to read imported entries' notes, to reload, and for held events beyond 32 MiB. It also deletes replaced cache files.
-Each needs its answer in the middle of a decision. If one hangs, the server is stuck, and now says so. FHIR and patient exports fail as a whole on a chart that panics; the plain export folds nothing.
+**Reads in the middle of a decision.** The loop still reads the disk to join a fetched run with its stored parts, to look up an old event's stamps, to read imported entries' notes, to reload, and for held events beyond 32 MiB.
+
+| Option | Outcome |
+| --- | --- |
+| Make each a job | Each caller would have to stop halfway and come back, and the next new read would be missed. |
+| A deadline on every read | A slow card would then fail the reads of jobs that nobody waits for, and the server would decode those pages again, which makes it slower still. |
+| Fail at once a read of a file that has hung before | A page's file is made again under the same name, so it would fail for ever. |
+| Give a read up once both it and the loop's turn have taken 3 s | **Kept.** It is one place, and does nothing unless the server is stuck. The server already goes on from a failed read. |
+
+A disk on which every read hangs still holds a turn for over 5 s, so that server says that it is stuck. Deleting a cache file has no deadline: that hangs only with its whole file system, and then no stamp could be synced.
+
+**Cost.** One goroutine for each read.
+
+**Their tests.** `TestAReadThatHangsInTheLoopIsGivenUpAndNothingIsStampedTwice`, `TestASlowReadThatHoldsNobodyUpIsWaitedFor` and `TestAChartWhoseFoldPanicsCostsAnExportOnlyItsOwnCertainty`.

@@ -39,12 +39,15 @@ type History struct {
 	Void   event.Spans // the positions that revocations keep out of the history
 	Only   event.Spans // if set, as in a rehearsal, the extent takes in no other positions
 
+	// IsHandingOver reports whether a phone is connected, and has yet to send all that it has.
+	IsHandingOver func(event.PhoneID) bool
+
 	shown   event.Spans               // the positions that Extend has been given, and this server's own
 	claimed event.Spans               // those that ExtendOnClaim has been given
 	hearsay map[trust.Key]event.Spans // those that each server has signed for in other servers' terms
 
-	keptOut    keptOut
-	stampTimes map[event.Position]int64 // see stampedAt
+	keptOut keptOut
+	stamps  map[event.Position]stamp // see stampAt
 
 	inHand    event.Spans  // void positions whose events this server has
 	newInHand []event.Span // more of those, which come one at a time
@@ -53,7 +56,7 @@ type History struct {
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
 func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache, options ledger.Options) *History {
 	h := &History{Roster: members, Runs: runs, Void: members.Void(), hearsay: map[trust.Key]event.Spans{}}
-	h.stampTimes = map[event.Position]int64{}
+	h.stamps, h.IsHandingOver = map[event.Position]stamp{}, func(event.PhoneID) bool { return false }
 	runs.Withhold(h.Excludes)
 	h.Ledger = ledger.Open(runs, fileCache, options)
 	h.Extend(runs.Holdings().Index)

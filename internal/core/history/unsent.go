@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"slices"
 
 	"lifeboat/internal/core/ledger"
@@ -19,11 +18,11 @@ import (
 // Unsent sorts those writes. No write is in two of its sets.
 type Unsent struct {
 	Awaited    stretch.Ranges // their phones may yet hand them over
-	Lost       stretch.Ranges // their phones are written off, so they are gaps
+	Lost       stretch.Ranges // their phones are written off and away, so they are gaps
 	WrittenOff stretch.Ranges
 }
 
-// Unsent leaves out the named writes while a page is absent, since they may be in that, and would be counted twice.
+// Unsent leaves out the named writes that may be in an absent page, since they would be counted twice.
 func (h *History) Unsent() (unsent Unsent) {
 	var each []stretch.Range
 	off := h.Roster.UnsentWrittenOff()
@@ -33,15 +32,22 @@ func (h *History) Unsent() (unsent Unsent) {
 			off = off.Union(skip.IDs)
 		}
 	}
-	if named := h.Named(); len(named) > 0 && len(h.unindexed()) == 0 {
+	if named := h.Named(); len(named) > 0 {
+		unindexed := h.unindexed()
+		inAbsentPage := map[event.PhoneID]bool{}
 		for id := range named {
-			each = append(each, stretch.Only(id))
+			if _, judged := inAbsentPage[id.Phone]; !judged {
+				inAbsentPage[id.Phone] = h.mayHide(unindexed, id.Phone, event.Position{}, endOfHistory)
+			}
+			if !inAbsentPage[id.Phone] {
+				each = append(each, stretch.Only(id))
+			}
 		}
 	}
 	all := stretch.RangesOf(each...)
 	unsent.WrittenOff = all.Intersect(off)
 	for _, r := range all.Minus(unsent.WrittenOff) {
-		if author := h.Roster.Author(r.Phone); !author.WrittenOff || author.Revoked {
+		if author := h.Roster.Author(r.Phone); !author.WrittenOff || author.Revoked || h.IsHandingOver(r.Phone) {
 			unsent.Awaited = append(unsent.Awaited, r)
 		} else {
 			unsent.Lost = append(unsent.Lost, r)
@@ -57,11 +63,6 @@ func (h *History) UnsentSum() uint64 {
 		sum += uint64(crc32.ChecksumIEEE(fmt.Append(nil, skip)))
 	}
 	return sum
-}
-
-// unindexed is the positions of which nothing is known.
-func (h *History) unindexed() event.Spans {
-	return h.Stamped().Minus(h.Ledger.Known()).Minus(h.Ledger.Returned())
 }
 
 // Named is the writes with no stamp that other records name. An id in a body may be another system's, so it counts only
@@ -114,30 +115,17 @@ func (h *History) Skipped() (all []Skipped) {
 	}
 	unindexed := h.unindexed()
 	for _, skip := range skips {
-		between := func(s event.Span) bool { return skip.Previous.Before(s.Last()) && s.First().Before(skip.Next) }
-		if _, enrolled := h.Roster.Member(skip.First.Phone); !enrolled || slices.ContainsFunc(unindexed, between) {
+		author, enrolled := h.Roster.Member(skip.First.Phone)
+		if !enrolled || len(unindexed) > 0 && h.mayHide(unindexed, author.Phone, h.stampBefore(skip, author), skip.Next) {
 			continue
 		}
 		hole := stretch.Only(skip.First)
 		hole.To = skip.Last
 		if ids := (stretch.Ranges{hole}).Minus(h.idsKeptOut()); len(ids) > 0 {
-			all = append(all, Skipped{IDs: ids, Before: h.stampedAt(skip.Next), WrittenOff: h.Roster.WrittenOffWhole(hole.Phone) || len(ids.Minus(h.Roster.UnsentWrittenOff())) == 0})
+			all = append(all, Skipped{IDs: ids, Before: h.stampAt(skip.Next).time, WrittenOff: h.Roster.WrittenOffWhole(hole.Phone) || len(ids.Minus(h.Roster.UnsentWrittenOff())) == 0})
 		}
 	}
 	return all
-}
-
-// stampedAt gives the time of a known entry's stamp in Unix milliseconds, or the end of time while that cannot be read.
-func (h *History) stampedAt(at event.Position) int64 {
-	if _, known := h.stampTimes[at]; !known {
-		read, _ := h.Ledger.Reader(at.Span())
-		entries, err := read()
-		if err != nil || len(entries) == 0 {
-			return math.MaxInt64
-		}
-		h.stampTimes[at] = entries[0].Stamped * 1000
-	}
-	return h.stampTimes[at]
 }
 
 // SkippedDoses says until when a skipped write could have been a dose. No write-off makes that less likely, so the doubt of

@@ -266,6 +266,11 @@ func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(
 // Stamps is every position of an event, the earliest first.
 func (l *Ledger) Stamps(id event.ID) []event.Position { return l.stamps.Stamps(id) }
 
+// LastOfOtherBoots is the order's.
+func (l *Ledger) LastOfOtherBoots(skip order.Skip) event.Position {
+	return l.stamps.LastOfOtherBoots(skip)
+}
+
 // HasBoot reports whether any event of an id's boot is stamped.
 func (l *Ledger) HasBoot(id event.ID) bool { return l.stamps.HasBoot(id) }
 

@@ -56,3 +56,13 @@ func (x *Index) skipsShownBy(b *boot) (skips []Skip) {
 	}
 	return skips
 }
+
+// LastOfOtherBoots is the last stamp of the phone's other boots that ended before the event after a skip. It is zero if there is none.
+func (x *Index) LastOfOtherBoots(skip Skip) (last event.Position) {
+	for _, b := range x.byPhone[skip.First.Phone] {
+		if b.id.Boot != skip.First.Boot && last.Before(b.latest) && b.latest.Before(skip.Next) {
+			last = b.latest
+		}
+	}
+	return last
+}

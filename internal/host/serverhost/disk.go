@@ -1,6 +1,7 @@
 package serverhost
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ type watchedStore struct {
 	store.Store
 	began  atomic.Pointer[time.Time] // of the sync under way, if there is one
 	failed atomic.Pointer[error]
+	reads  readFailures
 	queued atomic.Int64 // the bytes that have been put and not synced
 }
 
@@ -23,6 +25,14 @@ const mostQueued = 48 << 20
 func (s *watchedStore) Put(key string, value []byte) {
 	s.Store.Put(key, value)
 	s.queued.Add(int64(len(value)))
+}
+
+func (s *watchedStore) Get(key string) ([]byte, error) {
+	value, err := store.Read(s.Store, key)
+	if errors.Is(err, store.ErrUnreadable) {
+		s.reads.note(key, err)
+	}
+	return value, err
 }
 
 func (s *watchedStore) behind() bool { return s.queued.Load() > mostQueued }
@@ -40,8 +50,10 @@ func (s *watchedStore) Sync() error {
 }
 
 // failure is an ErrDiskFull while the last sync failed, or the present one has hung.
-func (s *watchedStore) failure() error {
-	if began := s.began.Load(); began != nil && time.Since(*began) > hungAfter {
+func (s *watchedStore) failure() error { return s.failureAfter(hungAfter) }
+
+func (s *watchedStore) failureAfter(patience time.Duration) error {
+	if began := s.began.Load(); began != nil && time.Since(*began) > patience {
 		return errHung(*began)
 	}
 	if err := s.failed.Load(); err != nil && *err != nil {

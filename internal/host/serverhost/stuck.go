@@ -44,5 +44,5 @@ func (h *Host) Fault() error {
 	if current, _ := h.currentRole(); current.core != nil {
 		turns = current.core.turns
 	}
-	return cmp.Or(h.store.failure(), turns.over(stuckAfter))
+	return cmp.Or(h.store.failureAfter(stuckAfter), turns.over(stuckAfter), h.store.reads.fault())
 }

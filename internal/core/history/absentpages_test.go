@@ -1,0 +1,64 @@
+package history_test
+
+import (
+	"testing"
+
+	"lifeboat/internal/core/history/historytest"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+func hold(h *historytest.Fixture, e event.Event) {
+	h.Site.Stamp(e)
+	h.Hold(h.Seal(h.Site.Entries[len(h.Site.Entries)-1:], run.Whole))
+}
+
+func TestAnAbsentPageHidesNoHoleOfAPhoneThatWasEnrolledLater(t *testing.T) {
+	h := historytest.New(t, "ann")
+	inThePage := h.Stamp(5)[4].ID
+	h.Hold(h.Seal(h.Stamp(1), run.Whole))
+	h.Site.OpenTerm()
+	h.Site.Change(roster.Change{Enrol: &roster.Enrolment{Key: trust.Key{1}, Name: "bea"}})
+	skipped := h.Site.Write(1, "never stamped")
+	hold(h, h.Site.Write(1, "copied in time"))
+	if awaited := h.Unsent().Awaited; !awaited.Has(skipped.ID) || awaited.Has(inThePage) {
+		t.Errorf("it lists %v, and not just %v", awaited, skipped.ID)
+	}
+}
+
+func TestAnAbsentPageHidesNoHoleInABootThatBeganLater(t *testing.T) {
+	h := historytest.New(t, "ann")
+	h.Stamp(5)
+	h.Hold(h.Seal(h.Stamp(1), run.Whole))
+	second := h.Site.Write(0, "after a restart")
+	second.ID.Boot, second.ID.Counter = second.ID.Boot+1, 2
+	hold(h, second)
+	if awaited := h.Unsent().Awaited; awaited.Len() != 1 || awaited[0].Boot != second.ID.Boot {
+		t.Errorf("it lists %v, and not just that boot's first write", awaited)
+	}
+}
+
+func TestARecordThatIsImportedOutOfAnAbsentPageShowsNoHoleAfterIt(t *testing.T) {
+	h := historytest.New(t, "ann")
+	lost := h.Stamp(5)
+	h.Hold(h.Seal(h.Stamp(1), run.Whole))
+	again := lost[1].Event
+	again.NoteFormerPositions(lost[1].Position)
+	hold(h, again)
+	if awaited := h.Unsent().Awaited; len(awaited) > 0 {
+		t.Errorf("it lists %v, which are in the absent page", awaited)
+	}
+}
+
+func TestTheHolesOfAWrittenOffPhoneAreNoGapsWhileItIsSendingThem(t *testing.T) {
+	h := historytest.New(t, "ann")
+	skipped := h.Site.Write(0, "still in its outbox")
+	h.Hold(h.Seal(h.Stamp(1), run.Whole))
+	h.Site.Change(roster.Change{WriteOff: &roster.WriteOff{Line: skipped.ID.Phone}, Stamped: h.Extent})
+	h.IsHandingOver = func(phone event.PhoneID) bool { return phone == skipped.ID.Phone }
+	if unsent := h.Unsent(); len(unsent.Lost) > 0 || !unsent.Awaited.Has(skipped.ID) {
+		t.Errorf("they are sorted as %+v", unsent)
+	}
+}
