@@ -145,8 +145,8 @@ func (t *Table) Kept(h *Client, of event.Spans) event.Spans {
 	return of.Intersect(h.Holdings.Whole)
 }
 
-// IsHandingOver reports whether a phone is connected, and has yet to send all that it has.
-func (t *Table) IsHandingOver(phone event.PhoneID) bool {
+// IsConnected reports whether a phone has a session.
+func (t *Table) IsConnected(phone event.PhoneID) bool {
 	h := t.Line(phone)
-	return h != nil && h.Session != nil && !h.HandedOver()
+	return h != nil && h.Session != nil
 }

@@ -57,7 +57,7 @@ func TestTheHolesOfAWrittenOffPhoneAreNoGapsWhileItIsSendingThem(t *testing.T) {
 	skipped := h.Site.Write(0, "still in its outbox")
 	h.Hold(h.Seal(h.Stamp(1), run.Whole))
 	h.Site.Change(roster.Change{WriteOff: &roster.WriteOff{Line: skipped.ID.Phone}, Stamped: h.Extent})
-	h.IsHandingOver = func(phone event.PhoneID) bool { return phone == skipped.ID.Phone }
+	h.IsConnected = func(phone event.PhoneID) bool { return phone == skipped.ID.Phone }
 	if unsent := h.Unsent(); len(unsent.Lost) > 0 || !unsent.Awaited.Has(skipped.ID) {
 		t.Errorf("they are sorted as %+v", unsent)
 	}

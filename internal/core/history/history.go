@@ -39,8 +39,8 @@ type History struct {
 	Void   event.Spans // the positions that revocations keep out of the history
 	Only   event.Spans // if set, as in a rehearsal, the extent takes in no other positions
 
-	// IsHandingOver reports whether a phone is connected, and has yet to send all that it has.
-	IsHandingOver func(event.PhoneID) bool
+	// IsConnected reports whether a phone has a session.
+	IsConnected func(event.PhoneID) bool
 
 	shown   event.Spans               // the positions that Extend has been given, and this server's own
 	claimed event.Spans               // those that ExtendOnClaim has been given
@@ -56,7 +56,7 @@ type History struct {
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
 func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache, options ledger.Options) *History {
 	h := &History{Roster: members, Runs: runs, Void: members.Void(), hearsay: map[trust.Key]event.Spans{}}
-	h.stamps, h.IsHandingOver = map[event.Position]stamp{}, func(event.PhoneID) bool { return false }
+	h.stamps, h.IsConnected = map[event.Position]stamp{}, func(event.PhoneID) bool { return false }
 	runs.Withhold(h.Excludes)
 	h.Ledger = ledger.Open(runs, fileCache, options)
 	h.Extend(runs.Holdings().Index)

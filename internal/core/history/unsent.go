@@ -47,7 +47,7 @@ func (h *History) Unsent() (unsent Unsent) {
 	all := stretch.RangesOf(each...)
 	unsent.WrittenOff = all.Intersect(off)
 	for _, r := range all.Minus(unsent.WrittenOff) {
-		if author := h.Roster.Author(r.Phone); !author.WrittenOff || author.Revoked || h.IsHandingOver(r.Phone) {
+		if author := h.Roster.Author(r.Phone); !author.WrittenOff || author.Revoked || h.IsConnected(r.Phone) {
 			unsent.Awaited = append(unsent.Awaited, r)
 		} else {
 			unsent.Lost = append(unsent.Lost, r)

@@ -147,7 +147,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 		clients:  clients.NewTable(members, s.cfg.NoCustody),
 		sessions: map[Conn]*session{},
 	}
-	s.ledger, s.history.IsHandingOver = s.history.Ledger, s.clients.IsHandingOver
+	s.ledger, s.history.IsConnected = s.history.Ledger, s.clients.IsConnected
 	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
 	s.roll = rollcall.New(s.clock, s.history, s.clients, s.terms, s.cfg.SyncPeriod)
 	s.loadReview() // before any part reads the runs, since it sets aside those that a revocation excludes
