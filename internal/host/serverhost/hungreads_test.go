@@ -38,14 +38,19 @@ func TestAReadThatHangsInTheLoopIsGivenUpAndNothingIsStampedTwice(t *testing.T) 
 		start := func() *core {
 			turns := new(turnWatch)
 			s := must(server.Open(loopStore{st, turns}, loopCache{files, turns}, cfg, source()))
-			return startCore(s, st, source, 1, alone(turns), slog.New(slog.DiscardHandler))
+			c := startCore(s, st, source, 1, alone(turns), slog.New(slog.DiscardHandler))
+			time.Sleep(time.Minute) // in which it opens a term, and ends its jobs
+			return c
 		}
 		stamp := func(c *core, n int) (at event.Position, err error) {
 			e := event.Event{
 				ID: event.ID{Phone: event.PhoneID(7 + n%2), Boot: 1, Counter: uint32(n/2 + 1)}, Time: 1, Kind: "note",
 				Entities: []event.Entity{{Type: "patient", Key: "P"}}, Body: []byte(`{}`),
 			}
-			err = c.await(t.Context(), func(s *server.Server) { at = must(s.Import(e, 0)) })
+			err = c.await(t.Context(), func(s *server.Server) {
+				at = must(s.Import(e, 0))
+				files.armed.Store(false)
+			})
 			return at, err
 		}
 		c := start()
@@ -60,12 +65,19 @@ func TestAReadThatHangsInTheLoopIsGivenUpAndNothingIsStampedTwice(t *testing.T) 
 		c = start()
 		defer c.stop()
 		defer close(files.end)
-		time.Sleep(time.Minute)
-		files.armed.Store(true)
-		began := time.Now()
-		again, err := stamp(c, 20) // whose first stamp must be looked up in its page's file
-		if took := time.Since(began); err != nil || again != stamped[20] || took < readPatience || took >= stuckAfter {
-			t.Fatalf("after %v, an event that is at %v was put at %v: %v", took, stamped[20], again, err)
+		var held time.Duration
+		for n, first := range stamped { // some first stamps must be looked up in their pages' files
+			synctest.Wait() // so that no job's read is the one to hang
+			files.armed.Store(true)
+			began := time.Now()
+			if again, err := stamp(c, n); err != nil || again != first {
+				t.Fatalf("an event that is at %v was put at %v: %v", first, again, err)
+			}
+			held = max(held, time.Since(began))
+			time.Sleep(10 * time.Since(began)) // a server that has paused opens a new term
+		}
+		if held < readPatience || held >= stuckAfter {
+			t.Errorf("a read held the loop for %v", held)
 		}
 		if _, err := stamp(c, 64); err != nil {
 			t.Errorf("a new event gets %v", err)
