@@ -22,10 +22,17 @@ A revocation that is only held bars nobody, or a stolen server could make each r
 
 **Cost.** Each phone stores 1.1 KB more, and sends 1 KB more to unlock. An identity grows by up to 32 boxes for each revoked phone, so only the last 1,000 are barred. A backup from before the revocation still opens.
 
+## PINs on a holder
+
+A holder signs nobody in, but had each PIN's hash on its roster. The hash now also needs a key, which is dealt only to the other roles, and is deleted when a phone becomes a holder.
+It goes with a phone's first keys, and not with the first carer, or a phone that heard of that carer from a hub could not check the PIN. The test is `TestOnlyAPhoneThatSignsCarersInCanTellTheirPINs`.
+
+The roster keeps 0.7.0's hashes, so those PINs must be replaced. A holder that hears of a new role from a hub takes no carer's PIN until it reaches a server.
+
 ## The two other parts have no fix
 
-- **PINs.** A phone must say whether a PIN is right with no server, and after a restart. So its files are all that the check needs, and a copy of them answers each of a million guesses as the phone would.
-  A slower hash delays the nurse by the same factor. That does not excuse a holder, which signs nobody in.
+- **PINs on a carer's or reader's phone.** A phone must say whether a PIN is right with no server, and after a restart. So its files are all that the check needs, and a copy of them answers each of a million guesses as the phone would.
+  A slower hash delays the nurse by the same factor.
 - **A laptop's key.** A laptop that starts with no person and no server does the same for its thief as for its owner, since nothing that it can see differs. A passphrase needs a person at each restart, and a key from other devices makes care wait when none is in reach.
 
 Both are stated in the table of thefts.

@@ -25,6 +25,7 @@ type Session struct {
 	Client     *Client
 	Peer       *transfer.Peer
 	RosterSent roster.Vector      // the records that it has been sent, or came with
+	ChecksPINs bool               // those include the key of carers' PINs
 	RosterHeld roster.Vector      // those that it has said it holds
 	Remnants   []runstore.Remnant // its last list, which counts from its next report
 	Dealer     *unlock.Dealer     // made the keys that it has been sent, or came with

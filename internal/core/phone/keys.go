@@ -13,6 +13,7 @@ import (
 const (
 	keysKey         = "pkeys"
 	groupSecretsKey = "pkeys-groups"
+	pinKeyKey       = "pkeys-pin"
 )
 
 var errNoKeys = errors.New("that server is locked, and this phone has not been given the means to unlock it; it needs another phone, or the kit")
@@ -27,6 +28,7 @@ func KeysOf(st store.Store) *unlock.PhoneKeys {
 		return nil // the next server gives them again
 	}
 	_ = pack.Load(st, groupSecretsKey, &keys.Groups) // likewise
+	_ = pack.Load(st, pinKeyKey, &keys.PINKey)
 	return keys
 }
 
@@ -34,6 +36,16 @@ func (p *Phone) onKeys(m *wire.Keys) {
 	p.setAsideRivalKeys(m.Keys.Rescue)
 	p.store.Put(keysKey, pack.Record(m.Keys))
 	p.store.Put(groupSecretsKey, pack.Record(m.Groups))
+	if len(m.PINKey) > 0 {
+		p.store.Put(pinKeyKey, pack.Record(m.PINKey))
+	} else {
+		p.store.Delete(pinKeyKey)
+	}
+}
+
+func (p *Phone) pinKey() (key []byte) {
+	_ = pack.Load(p.store, pinKeyKey, &key) // without it, a carer goes on with no PIN
+	return key
 }
 
 // forgetUnlockSecret leaves a phone that is erasing itself unable to open a server's disk. It keeps its rescue keys, which

@@ -30,7 +30,7 @@ type User struct {
 // SignIn makes a carer the phone's user until the next start. It goes by the phone's own roster, so it needs no server.
 func (p *Phone) SignIn(now clock.Now, name, pin string) error {
 	carer, listed := p.roster.Carer(name)
-	if !listed || !carer.HasPIN(pin) {
+	if !listed || !carer.HasPIN(pin, p.pinKey()) {
 		// A name that was never a carer's is left out, since it may be a PIN in the wrong box.
 		p.storeAccess(p.accessEntry(now, User{Name: p.roster.EverCarer(name)}, access.FailedToSignIn, event.Entity{}, ""))
 		if !listed {

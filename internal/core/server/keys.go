@@ -39,13 +39,44 @@ func (s *Server) dealKeys(c *session) {
 	if kit := s.roster.Kit().Changes(); kit > 0 && s.kitDealtTo(c.Client.Member.Phone) != kit {
 		s.store.Put(dealtKey(c.Client.Member.Phone), pack.Record(kit))
 	}
-	if keys := c.Dealer.KeysOf(c.Client.Member.Phone); keys.Fingerprint() != s.members.gate.Proof(c).Keys {
-		if s.members.gate.Proof(c).Join == nil && c.Dealer == s.cfg.Dealer && !s.lacksOnlyGroups(c, c.Dealer) {
+	if keys := s.keysDue(c); keys.Fingerprint() != s.members.gate.Proof(c).Keys {
+		if s.members.gate.Proof(c).Join == nil && c.Dealer == s.cfg.Dealer && !s.cameWithSecret(c) {
 			s.noteLateDeal()
 		}
 		s.noteGroupsDealt(c)
-		s.send(c, &wire.Keys{Keys: *keys, Groups: keys.Groups})
+		s.sendKeys(c, keys)
 	}
+}
+
+// keysDue is those that a phone of its present role should have. It notes that role, so the caller must see that it has them.
+func (s *Server) keysDue(c *session) *unlock.PhoneKeys {
+	keys := c.Dealer.KeysOf(c.Client.Member.Phone)
+	if c.ChecksPINs = c.Client.Member.Role.Reads(); c.ChecksPINs {
+		keys.PINKey = c.Dealer.PINKey()
+	}
+	return keys
+}
+
+func (s *Server) sendKeys(c *session, keys *unlock.PhoneKeys) {
+	s.send(c, &wire.Keys{Keys: *keys, Groups: keys.Groups, PINKey: keys.PINKey})
+	s.members.gate.Proof(c).Keys = keys.Fingerprint() // for its next welcome
+}
+
+// cameWithSecret reports whether a phone already had its dealer's keys, in any role or from any release.
+func (s *Server) cameWithSecret(c *session) bool {
+	keys, shown := c.Dealer.KeysOf(c.Client.Member.Phone), s.members.gate.Proof(c).Keys
+	asHolder := keys.Fingerprint()
+	keys.PINKey = c.Dealer.PINKey()
+	return shown == asHolder || shown == keys.Fingerprint() || s.lacksOnlyGroups(c, c.Dealer)
+}
+
+// withKeyedPINs keeps carers' PINs from holders, which have the whole roster.
+func (s *Server) withKeyedPINs(carers []roster.Carer) (keyed []roster.Carer) {
+	key := s.cfg.Dealer.PINKey()
+	for _, carer := range carers {
+		keyed = append(keyed, carer.Keyed(key))
+	}
+	return keyed
 }
 
 func (s *Server) loadKeys() {
@@ -71,8 +102,12 @@ func (s *Server) tendKeys() {
 		return
 	}
 	for _, h := range s.clients.All {
-		if c := h.Session; c != nil && c.Dealer != nil && c.Dealer != s.dealer() {
+		switch c := h.Session; {
+		case c == nil || c.Dealer == nil:
+		case c.Dealer != s.dealer():
 			s.drop(c)
+		case c.ChecksPINs != h.Member.Role.Reads() && !h.Member.Revoked:
+			s.sendKeys(c, s.keysDue(c))
 		}
 	}
 	s.barRevoked()

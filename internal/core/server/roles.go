@@ -32,7 +32,7 @@ func (s *Server) ChangeRole(name string, role roster.Role) error {
 
 // ChangeCarers adds carers to the roster, replaces their PINs, or removes them.
 func (s *Server) ChangeCarers(carers []roster.Carer) error {
-	for some := range slices.Chunk(carers, carersInRecord) {
+	for some := range slices.Chunk(s.withKeyedPINs(carers), carersInRecord) {
 		if err := s.record(roster.Change{Carers: some}); err != nil {
 			return err
 		}

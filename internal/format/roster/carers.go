@@ -2,9 +2,9 @@ package roster
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"crypto/pbkdf2"
 	"crypto/sha256"
-	"crypto/subtle"
 	"io"
 	"maps"
 	"slices"
@@ -12,7 +12,7 @@ import (
 )
 
 // pinRounds keeps a sign-in well under a second in a slow browser. No number of rounds would protect a few digits from
-// somebody who has a phone's files, and so the roster.
+// somebody who has the files of a phone that can check them.
 const pinRounds = 10_000
 
 // A Carer is a person who may sign in on any of the site's phones. Each phone checks the PIN itself, so that needs no server.
@@ -37,10 +37,21 @@ func (c Carer) hash(pin string) [16]byte {
 	return [16]byte(sum)
 }
 
-// HasPIN reports whether a PIN is the carer's.
-func (c Carer) HasPIN(pin string) bool {
-	sum := c.hash(pin)
-	return subtle.ConstantTimeCompare(sum[:], c.PINHash[:]) == 1
+// Keyed gives the carer a hash that says nothing of the PIN to whoever lacks a key. An empty key changes nothing.
+func (c Carer) Keyed(key []byte) Carer {
+	if len(key) > 0 && !c.Removed {
+		mac := hmac.New(sha256.New, key)
+		mac.Write(c.PINHash[:])
+		c.PINHash = [16]byte(mac.Sum(nil))
+	}
+	return c
+}
+
+// HasPIN reports whether a PIN is the carer's. One that was set by 0.7.0 needs no key.
+func (c Carer) HasPIN(pin string, key []byte) bool {
+	tried := Carer{PINHash: c.hash(pin)}
+	keyed := tried.Keyed(key)
+	return hmac.Equal(keyed.PINHash[:], c.PINHash[:]) || hmac.Equal(tried.PINHash[:], c.PINHash[:])
 }
 
 // CarerKey is the same for names that differ only in capitals and spacing. Those are one carer.

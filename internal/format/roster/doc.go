@@ -73,7 +73,7 @@
 //   - Key 125, with a write-off, the writes that only an edge names: ranges of ids.
 //   - Key 240, a role: `[phone, role]`, with 0 for a carer, 1 for a reader and 2 for a holder.
 //   - Key 241, carers: `[[name, salt, hash, removed]…]`. The hash of a PIN is 16 bytes of PBKDF2 with HMAC-SHA-256, in 10,000
-//     rounds.
+//     rounds. After 0.7.0 it is 16 bytes of the HMAC of that, under a key that holders lack.
 //   - Key 242, keys of restricted notes: `[[a note's salt or null, key]…]`.
 //   - Key 218, beside events that await review: `[their charts, when they were held]`, in a box under HMAC(the access
 //     log's key, `H`).

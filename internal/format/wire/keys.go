@@ -8,6 +8,7 @@ type Keys struct {
 	_      struct{} `cbor:",toarray"`
 	Keys   unlock.PhoneKeys
 	Groups unlock.Secrets // those of Keys
+	PINKey []byte         // likewise
 }
 
 // UnlocksSince is the first protocol that has AskKey and GiveKey. No later one may change them, or a server that has been

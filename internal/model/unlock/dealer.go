@@ -26,6 +26,8 @@ type PhoneKeys struct {
 	Secret Secret   // that of all phones
 	// Groups is the secrets of its smaller groups. They are stored and sent beside the rest, which 0.7.0 has stored too.
 	Groups Secrets `cbor:"-"`
+	// PINKey is what carers' PINs are checked with, and goes the same way. It is empty on a holder, which signs nobody in.
+	PINKey []byte `cbor:"-"`
 	// Rescue is the keys of each kit, the oldest kit first and the smallest quorum first. Those of earlier kits help to open
 	// the file of a phone that missed the change.
 	Rescue []RescueKey
@@ -47,7 +49,7 @@ func (k *PhoneKeys) Fingerprint() uint32 {
 	if k == nil {
 		return 0
 	}
-	encoded := pack.Encode(k)
+	encoded := append(pack.Encode(k), k.PINKey...)
 	for _, secret := range k.Groups {
 		encoded = append(encoded, secret[:]...)
 	}
@@ -79,7 +81,7 @@ func NewDealer(seed [32]byte) *Dealer {
 	return d
 }
 
-// KeysOf is one phone's keys.
+// KeysOf is one phone's keys, but for PINKey.
 func (d *Dealer) KeysOf(phone event.PhoneID) *PhoneKeys {
 	keys := &PhoneKeys{Secret: d.Secret, Groups: d.secretsOf(phone)[1:]}
 	for _, dealer := range slices.Backward(d.WithEarlier()) {
@@ -120,6 +122,15 @@ func (d *Dealer) LogKey() trust.SharedKey { return trust.SharedKey(d.HolderKey()
 
 // NoteKey is the key of restricted notes that a server puts on the roster.
 func (d *Dealer) NoteKey() trust.SharedKey { return trust.SharedKey(d.HolderKey()).Derive('R', nil) }
+
+// PINKey is in the hash of each carer's PIN. It is the first kit's, so that a phone which has missed a change has it too.
+// It is empty for nil.
+func (d *Dealer) PINKey() []byte {
+	if d == nil {
+		return nil
+	}
+	return derive(d.Back(len(d.Earlier)).seed[:], "pin key", keyBytes)
+}
 
 // WithEarlier lists the dealer and then those of earlier kits, whose keys open what was encrypted before a change of kit.
 // It is empty for nil.

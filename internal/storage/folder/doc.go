@@ -52,8 +52,8 @@
 //   - `e` (phone): with a number (8), a receipt: a list of `[boot, first counter, first position, count]`. A higher number
 //     overrules a lower.
 //   - `!` (both): the bytes of a damaged record, under its key, until what is intact has been salvaged.
-//   - `pkeys`, `pkeys-groups`, `pkeys-rival` (phone): the keys that it was dealt; its groups' secrets; its shares of a rival
-//     kit's keys.
+//   - `pkeys`, `pkeys-groups`, `pkeys-pin`, `pkeys-rival` (phone): the keys that it was dealt; its groups' secrets; the key
+//     of carers' PINs; its shares of a rival kit's keys.
 //   - `supgrade` (server): when it last dealt keys late, which kit's each phone has, and any rival kit's keys.
 //   - `pw` (phone): the last boot that a server welcomed.
 //   - `pb` (phone): its boots, the last of them that wrote, and the number of one of its writes.
