@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store"
 )
 
@@ -72,10 +73,11 @@ func (s *Store) Listing() *wire.Carrying {
 
 // An Arrival is a stretch that has been checked, and when it came.
 type Arrival struct {
-	Packed stretch.Stretch
-	Chain  stretch.Chain
-	Wall   int64      // the holder's clock, in Unix milliseconds
-	Term   event.Term // the highest that the holder knows of
+	Packed       stretch.Stretch
+	Chain        stretch.Chain
+	Site, Author trust.Key
+	Wall         int64      // the holder's clock, in Unix milliseconds
+	Term         event.Term // the highest that the holder knows of
 }
 
 // RoomFor is how many more bytes of an author's the store takes, if it may have limit in all. No author gets over half of
@@ -88,7 +90,7 @@ func (s *Store) RoomFor(author event.PhoneID, limit int64) int64 {
 func (s *Store) Add(a Arrival, limit int64) (kept bool) {
 	it := itemOf(a.Chain)
 	it.Taken, it.Term = a.Wall, a.Term
-	same, rival := s.compare(a.Chain)
+	same, rival := s.compare(a)
 	if rangesOf(same).Covers(it.IDs) {
 		return true
 	}
@@ -105,11 +107,17 @@ func (s *Store) Add(a Arrival, limit int64) (kept bool) {
 	return true
 }
 
-// compare finds the stored stretches that share ids with a chain and agree with it, and reports whether any disagrees.
-// One that is locked or cannot be read does neither.
-func (s *Store) compare(chain stretch.Chain) (same []Item, rival bool) {
-	ids := chain.IDs()
+// compare finds the stored stretches that share ids with an arrival and agree with it, and reports whether any disagrees.
+// One that cannot be read does neither, and one that is locked can only agree.
+func (s *Store) compare(a Arrival) (same []Item, rival bool) {
+	chain, ids := a.Chain, a.Chain.IDs()
 	for _, it := range s.meeting(stretch.Ranges{ids}) {
+		if it.Locked {
+			if s.repeatsLocked(a, it) {
+				same = append(same, it)
+			}
+			continue
+		}
 		stored, err := s.unpack(it)
 		if err != nil {
 			continue
@@ -124,6 +132,30 @@ func (s *Store) compare(chain stretch.Chain) (same []Item, rival bool) {
 		rival = rival || !agrees
 	}
 	return same, rival
+}
+
+// Recognises gives ranges with those of some writes that the store has, and that Add would find here already. It can tell
+// that of a locked stretch only from all its writes.
+func (s *Store) Recognises(ids stretch.Ranges) []stretch.Range {
+	var locked, readable []stretch.Range
+	for _, it := range s.meeting(ids) {
+		if it.Locked {
+			locked = append(locked, it.IDs)
+		} else {
+			readable = append(readable, it.IDs)
+		}
+	}
+	return append(stretch.RangesOf(readable...).Intersect(ids), locked...)
+}
+
+// repeatsLocked reports whether an arrival has all the writes of a locked stretch, whose signatures are not locked.
+func (s *Store) repeatsLocked(a Arrival, it Item) bool {
+	ids := a.Chain.IDs()
+	if !(stretch.Ranges{ids}).Covers(it.IDs) {
+		return false
+	}
+	stored, err := s.Read(it)
+	return err == nil && stored.SignedAs(a.Site, a.Author, a.Chain.Events[it.IDs.From-ids.From:][:it.IDs.Len()])
 }
 
 func (s *Store) meeting(ids stretch.Ranges) (items []Item) {

@@ -29,12 +29,21 @@ const (
 	liveLane lane = iota
 	backlogLane
 	largeLane
+	recallLane // what holders say that they have already
 )
+
+func (l lane) parcelBytes() int {
+	if l == liveLane {
+		return liveBytes
+	}
+	return bulkBytes
+}
 
 // author is the phone's part in getting its own writes copied.
 type author struct {
 	tally      tally
 	count      count
+	recall     recall
 	parcels    []*parcel // the oldest first
 	lastParcel uint32
 	// tip is the end of the newest chain. The next write goes on from it, so that holders can join the two.
@@ -68,12 +77,16 @@ func (m *Mesh) offer() {
 	}
 	small := outbox.Minus(large)
 	live := small.Intersect(m.newest(outbox))
-	for _, l := range m.routes() {
+	routes := m.routes()
+	for _, l := range routes {
 		for i, writes := range []stretch.Ranges{liveLane: live, backlogLane: small.Minus(live), largeLane: large} {
 			writes = writes.Intersect(short)
 			m.fillLane(l, lane(i), writes.Minus(m.author.copied), held)
 			m.fillLane(l, lane(i), writes, held)
 		}
+	}
+	if len(routes) > 0 {
+		m.recallCopies(routes[0], outbox.Minus(m.author.copied))
 	}
 }
 
@@ -99,7 +112,7 @@ func (m *Mesh) fillLane(l *link, lane lane, writes stretch.Ranges, held copies) 
 		if by == nil {
 			return
 		}
-		events := m.read(ids, lane)
+		events := m.read(ids, lane.parcelBytes())
 		if len(events) == 0 { // the disk cannot give that one just now
 			writes = writes.Minus(stretch.Ranges{stretch.Only(ids.At(ids.From))})
 			continue
@@ -148,12 +161,8 @@ func (m *Mesh) firstLacked(r *route, lane lane, writes stretch.Ranges, crew []ev
 	return stretch.Range{}, nil
 }
 
-// read gives as many of the first writes of a range as one parcel of a lane takes.
-func (m *Mesh) read(ids stretch.Range, lane lane) (events []event.Event) {
-	room := bulkBytes
-	if lane == liveLane {
-		room = liveBytes
-	}
+// read gives as many of the first writes of a range as it takes to fill so many bytes.
+func (m *Mesh) read(ids stretch.Range, room int) (events []event.Event) {
 	for counter := ids.From; counter <= ids.To && room > 0 && len(events) < stretch.MaxWrites; counter++ {
 		e, ok := m.cfg.Phone.OwnWrite(ids.At(counter))
 		if !ok {

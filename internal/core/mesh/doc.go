@@ -30,6 +30,7 @@
 //	member.go    a member's side of its link to a hub
 //	hub.go       passing offers and replies on; crew.go chooses the holders
 //	author.go    what to offer, and to whom; parcel.go follows an offer, tally.go records who holds what, and copies.go counts
+//	recall.go    finding the copies whose proofs were lost
 //	holder.go    taking a stretch in; proof.go vouches for that
 //	view.go      lending the links to package live
 package mesh

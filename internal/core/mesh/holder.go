@@ -74,6 +74,11 @@ func (m *Mesh) onForwards(l *link, batch *wire.Forwards) {
 	answer := &wire.Replies{}
 	for _, f := range batch.Parts {
 		reply := wire.Reply{Member: f.Member, Holder: m.self.Phone, Parcel: f.Part.Parcel}
+		if f.Part.Parcel == wire.Question {
+			reply.Has = m.answerQuestion(f.Part.Data)
+			answer.Replies = append(answer.Replies, reply)
+			continue
+		}
 		data := h.assemble(parcelName{l.number, f.Member, f.Part.Parcel}, f.Part, m.running)
 		if len(data) == f.Part.Size {
 			reply.Proof = m.hold(data)
@@ -137,7 +142,7 @@ func (m *Mesh) hold(parcel []byte) (proof []byte) {
 	if err != nil {
 		return nil
 	}
-	arrival := carry.Arrival{Packed: packed, Chain: chain, Wall: m.wall, Term: m.cfg.Roster.Highest()}
+	arrival := carry.Arrival{Packed: packed, Chain: chain, Site: m.cfg.Site, Author: author.Key, Wall: m.wall, Term: m.cfg.Roster.Highest()}
 	// A phone that may carry nothing, such as one that is retiring, does not vouch even for what it has already.
 	if m.cfg.Phone.CarryLimit() <= 0 || !m.cfg.Carried.Add(arrival, m.LimitFor(chain.Events)) {
 		m.ranShort(len(parcel))

@@ -149,7 +149,7 @@ func (m *Mesh) passReplies(holder *link, replies *wire.Replies) {
 	m.hub.noteFull(holder, replies.TooLong)
 	for _, reply := range replies.Replies {
 		author := m.find(Link(reply.Member))
-		if author == nil || author.seat == nil || reply.Holder != holder.peer || len(reply.Proof) > proofBytes {
+		if author == nil || author.seat == nil || reply.Holder != holder.peer || len(reply.Proof) > proofBytes || len(reply.Has) > maxRecalled {
 			continue
 		}
 		if s := author.seat; len(s.replies) < maxWaiting*crewSize {

@@ -33,6 +33,7 @@ type parcel struct {
 	ids       stretch.Range
 	head      event.Hash
 	bodyBytes int
+	hinted    bool // its holder has said that it has these writes, so a refusal says nothing of its room
 
 	data    []byte          // nil once nothing more will be sent
 	sent    int             // how much of it has been
@@ -57,11 +58,16 @@ func (m *Mesh) sendPart(p *parcel) {
 	part := wire.Part{Parcel: p.number, Offset: p.sent, Size: len(p.data), Data: p.data[p.sent:end]}
 	p.waiting, p.ready = p.ready, nil
 	p.sent, p.sentAt = end, m.running
+	m.author.recall.noteOffered(p.waiting)
 	m.send(p.via, &wire.Offer{To: slices.Clone(p.waiting), Bulk: p.lane != liveLane, Part: part})
 }
 
 func (m *Mesh) onReply(l *link, reply wire.Reply) {
 	a := &m.author
+	fromHolder := reply.Member != 0 // or else the hub has answered for one that is not there
+	if reply.Parcel == wire.Question && fromHolder {
+		m.onAnswer(reply)
+	}
 	i := slices.IndexFunc(a.parcels, func(p *parcel) bool { return p.number == reply.Parcel && p.via == l })
 	if i < 0 {
 		return
@@ -77,8 +83,7 @@ func (m *Mesh) onReply(l *link, reply wire.Reply) {
 		l.route.refusalOf(reply.Holder, p.lane).noteTaken()
 	case reply.Got == p.sent && p.sent < len(p.data):
 		p.ready = append(p.ready, reply.Holder)
-	default:
-		fromHolder := reply.Member != 0 // or else the hub has answered for one that is not there
+	case !p.hinted:
 		l.route.refusalOf(reply.Holder, p.lane).noteDeclined(m.now, p, fromHolder && p.sent == len(p.data))
 	}
 	m.sendPart(p)

@@ -143,6 +143,15 @@ func (s Stretch) Open(site, author trust.Key) (Chain, error) {
 	return s.check(site, author, events)
 }
 
+// SignedAs reports whether some writes, one for each id, are those that the stretch's signatures are for. It may be locked.
+func (s Stretch) SignedAs(site, author trust.Key, events []event.Event) bool {
+	if len(events) != s.IDs.Len() {
+		return false
+	}
+	_, err := s.check(site, author, events)
+	return err == nil
+}
+
 // Unpack is Open for a stretch that was checked before it was stored.
 func (s Stretch) Unpack() (Chain, error) {
 	events, err := s.Events()

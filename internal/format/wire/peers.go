@@ -2,6 +2,7 @@ package wire
 
 import (
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -74,6 +75,9 @@ type Part struct {
 	Data         []byte
 }
 
+// Question is the number of no parcel. Such a part has encoded ranges of ids, and asks a holder which of them it has.
+const Question = 0
+
 // Offer asks a hub to pass a part on to some of its members.
 type Offer struct {
 	_    struct{} `cbor:",toarray"`
@@ -112,4 +116,5 @@ type Reply struct {
 	Got int
 	// Proof is set once the whole stretch is on the holder's disk. Only the holder and the author can compute it.
 	Proof []byte
+	Has   stretch.Ranges // answers a Question
 }
