@@ -12,20 +12,52 @@ import (
 
 // StampCarried is Stamp for a write that a holder has brought.
 func (l *Ledger) StampCarried(e event.Event, seconds int64, essential bool) event.Position {
-	return l.stamp(e, seconds, essential, l.successorOfLost(&e))
+	return l.stamp(e, seconds, essential, l.placeOfLost(&e))
 }
 
-// successorOfLost gives the first write that an event's phone made after losing that event. It is zero if there is none.
-func (l *Ledger) successorOfLost(e *event.Event) order.Branch {
-	branches := l.stamps.BranchesBeside(e)
-	slices.SortFunc(branches, func(a, b order.Branch) int { return a.At.Compare(b.At) })
-	for _, b := range branches {
-		if e.Fields.WrittenWhile(event.ClockSetBack) || !e.Seen.Last().Before(b.At) {
-			continue
-		}
-		if written, err := l.SumOfTimes(b.At.Span()); err == nil && e.Time < written {
-			return b
+// placeOfLost is zero unless the event's phone has lost it, and has written since.
+func (l *Ledger) placeOfLost(e *event.Event) (lost event.Lost) {
+	later := slices.DeleteFunc(l.stamps.BranchesBeside(e), func(b order.Branch) bool { return !l.wasWrittenBefore(e, b.At) })
+	if len(later) == 0 {
+		return lost
+	}
+	lost.At = slices.MinFunc(later, func(a, b order.Branch) int { return a.At.Compare(b.At) }).At
+	next := slices.MinFunc(later, func(a, b order.Branch) int { return l.Order().Compare(a.At, b.At) })
+	lost.Before = next.First
+	if l.followsLost(e.ID, next.First) {
+		return lost
+	}
+
+	// Holders bring lost boots in any order, so the first note of each also places those that have come already.
+	var after, through *event.Entry
+	for _, end := range l.stamps.EndsBeyond(e) {
+		other, found := l.entryAt(end.At)
+		switch {
+		case !found || !l.wasWrittenBefore(&other.Event, next.At):
+		case end.Follows && (through == nil || through.Time < other.Time):
+			through, lost.Through = other, other.ID
+		case !end.Follows && other.Time < e.Time && (after == nil || after.Time < other.Time) && l.Order().Compare(end.At, next.At) < 0:
+			after, lost.After = other, other.ID
 		}
 	}
-	return order.Branch{}
+	return lost
+}
+
+// followsLost reports whether the entry that was stamped last is the one before an event in its boot, and has the same successor.
+func (l *Ledger) followsLost(id, successor event.ID) bool {
+	if l.open.last.Seq == 0 {
+		return false
+	}
+	id.Counter--
+	last, found := l.entryAt(l.open.last)
+	return found && last.ID == id && last.Lost().Before == successor
+}
+
+// wasWrittenBefore goes by the clock of the phone that wrote both an event and the entry at a position.
+func (l *Ledger) wasWrittenBefore(e *event.Event, at event.Position) bool {
+	if e.Fields.WrittenWhile(event.ClockSetBack) || !e.Seen.Last().Before(at) {
+		return false
+	}
+	written, err := l.SumOfTimes(at.Span())
+	return err == nil && e.Time < written
 }

@@ -27,6 +27,7 @@ type pageNotes struct {
 	Named    []namedCounters     `cbor:"4,keyasint,omitempty"`
 	Causes   packed[order.Cause] `cbor:"5,keyasint,omitempty"`
 	Referred []namedCounters     `cbor:"6,keyasint,omitempty"` // by bodies, as Named is by edges
+	Fences   []order.Fence       `cbor:"7,keyasint,omitempty"`
 }
 
 func notesOf(entries []*event.Entry, options Options) (notes pageNotes) {
@@ -40,6 +41,9 @@ func notesOf(entries []*event.Entry, options Options) (notes pageNotes) {
 		returned = appendFormer(returned, e)
 		named = slices.AppendSeq(named, e.Fields.Edges())
 		notes.Causes = append(notes.Causes, order.Causes(&e.Event)...)
+		if fence, has := order.FenceOf(e); has {
+			notes.Fences = append(notes.Fences, fence)
+		}
 		if e.ID.Counter == 1 && e.LinkUnknown() {
 			notes.Unlinked = append(notes.Unlinked, e.ID)
 		}
@@ -76,6 +80,9 @@ func (l *Ledger) takeNotes(s *decodedPage, notes *pageNotes) {
 	}
 	for _, cause := range notes.Causes {
 		l.stamps.AddCause(cause)
+	}
+	for _, fence := range notes.Fences {
+		l.stamps.AddFence(fence)
 	}
 	l.followPagesEdges(s.page, notes)
 	if !notes.Placed {

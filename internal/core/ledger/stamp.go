@@ -5,7 +5,6 @@ import (
 	"hash"
 	"math"
 
-	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
 )
 
@@ -52,20 +51,26 @@ func (l *Ledger) Next() event.Position {
 // Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed,
 // or it is spilled.
 func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
-	return l.stamp(e, seconds, essential, order.Branch{})
+	return l.stamp(e, seconds, essential, event.Lost{})
 }
 
 // stamp is given the write that the event's phone made after losing it, if there is one.
-func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, successor order.Branch) event.Position {
+func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, lost event.Lost) event.Position {
 	t := l.open
 	t.last.Seq++
 	page := t.last.Page()
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
-	l.noteOvertaken(&entry)
-	if by, overtaken := entry.Overtaken(); successor.At.Seq != 0 && (!overtaken || successor.At.Before(by.Position)) {
-		entry.NoteLostBefore(successor.First, successor.At)
+	for _, tag := range [...]event.Tag{event.TagOvertaken, event.TagWrittenAfter, event.TagLostAfter, event.TagLostThrough} {
+		if entry.Fields.Get(tag) != "" { // a revoked server's
+			entry.Fields = entry.Fields.With(tag, "")
+		}
 	}
+	l.noteOvertaken(&entry)
+	if by, overtaken := entry.Overtaken(); lost.At.Seq != 0 && (!overtaken || lost.At.Before(by.Position)) {
+		entry.NoteLost(lost)
+	}
+	l.noteFence(&entry)
 	on := severalCharts
 	for i, entity := range e.Entities {
 		chart := l.countOn(entity, page)
@@ -123,7 +128,6 @@ func (l *Ledger) countOn(entity event.Entity, page event.Span) *openChart {
 
 // noteOvertaken tells apps where an entry goes, if a later event of its phone has been stamped already.
 func (l *Ledger) noteOvertaken(e *event.Entry) {
-	e.Fields = e.Fields.With(event.TagOvertaken, "") // which a revoked server may have noted
 	if by, overtaken := l.stamps.Overtaken(e.ID); overtaken && by.Compare(e.Listed()) < 0 {
 		e.NoteOvertaken(by)
 	}

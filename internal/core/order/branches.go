@@ -46,3 +46,22 @@ func (x *Index) pastOf(e *event.Event) (past map[uint64]uint32, fromStart bool) 
 	}
 	return past, fromStart
 }
+
+// An End is a boot's last event that has a stamp.
+type End struct {
+	At      event.Position
+	Follows bool // counters and links lead back from it to the event in question
+}
+
+// EndsBeyond gives the ends that an event with no stamp is not known to follow, among the boots of its phone.
+func (x *Index) EndsBeyond(e *event.Event) (ends []End) {
+	past, _ := x.pastOf(e)
+	for _, b := range x.byPhone[e.ID.Phone] {
+		if last, inPast := past[b.id.Boot]; len(b.stretches) == 0 || inPast && b.highest <= last {
+			continue
+		}
+		itsPast, _ := x.pastOf(&event.Event{ID: b.at(b.highest)})
+		ends = append(ends, End{b.first(b.highest), itsPast[e.ID.Boot] >= e.ID.Counter})
+	}
+	return ends
+}

@@ -19,7 +19,7 @@
 //  1. The result depends only on the set of stamps and links, and not on the order in which they were added or how
 //     often. Pages come back in any order in a rebuild, and two servers with the same entries must give one answer.
 //  2. No event is listed after a later event of its phone, as far as the links show which is later, nor after
-//     an event that names it.
+//     an event that names it, unless a [Fence] shows that to be a mistake.
 //  3. No clock is consulted, but for what lostlinks.go says of old exports.
 //     Where the link between two boots is missing, their events are reported as unplaced, and
 //     the server holds them back or says that their order is in doubt.

@@ -17,6 +17,9 @@ type lane struct {
 	edges []edge // in order
 	// waiting is the causes with an end here that has no stamp.
 	waiting []Cause
+	// furthest is the cause that names the highest counter here.
+	furthest Cause
+	fences   []Fence
 }
 
 // An edge leads from a counter of its own lane to one of another. A long outage has hundreds of thousands, so it is small.
@@ -44,8 +47,14 @@ func Causes(e *event.Event) (causes []Cause) {
 	if e.Fields == "" {
 		return nil
 	}
-	if later, lost := e.LostBefore(); lost {
-		causes = append(causes, Cause{later, e.ID})
+	if lost := e.Lost(); lost.Before.Counter != 0 {
+		causes = append(causes, Cause{lost.Before, e.ID})
+		if lost.After.Counter != 0 {
+			causes = append(causes, Cause{e.ID, lost.After})
+		}
+		if lost.Through.Counter != 0 {
+			causes = append(causes, Cause{lost.Before, lost.Through})
+		}
 	}
 	later := e.ID
 	for _, id := range slices.Backward(e.Follows()) {
@@ -67,6 +76,9 @@ func (x *Index) AddCause(c Cause) {
 	if i, known := slices.BinarySearchFunc(l.edges, added, edge.compare); !known {
 		l.edges = slices.Insert(l.edges, i, added)
 		x.pulling.unfollowed = append(x.pulling.unfollowed, c)
+	}
+	if c.Earlier.Counter >= added.lane.furthest.Earlier.Counter {
+		added.lane.furthest = c
 	}
 }
 

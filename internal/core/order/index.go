@@ -66,6 +66,9 @@ func (x *Index) AddEntry(e *event.Entry) {
 	for _, cause := range Causes(&e.Event) {
 		x.AddCause(cause)
 	}
+	if fence, has := FenceOf(e); has {
+		x.AddFence(fence)
+	}
 	if check := e.Caller().KeyCheck; check != 0 {
 		x.NoteKeyCheck(e.ID, check)
 	}

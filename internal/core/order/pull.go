@@ -150,7 +150,9 @@ type need struct {
 // needs takes the unfollowed causes, and gives their needs in order of anchor.
 func (p *puller) needs() (needs []need) {
 	for _, c := range p.unfollowed {
-		later, earlier := p.nodeUpTo(c.Later), p.nodeUpTo(c.Earlier)
+		later := p.nodeUpTo(c.Later)
+		named := p.index.fenced(c.Earlier, later.at)
+		earlier := p.nodeUpTo(named)
 		wait := func(id event.ID) {
 			l := p.index.laneOf(id)
 			l.waiting = append(l.waiting, c)
@@ -158,7 +160,7 @@ func (p *puller) needs() (needs []need) {
 		if later.id != c.Later {
 			wait(c.Later)
 			continue
-		} else if earlier.id != c.Earlier {
+		} else if earlier.id != named {
 			wait(c.Earlier)
 		}
 		if anchor := p.anchorOf(later); earlier.at.Seq != 0 && later.at.Seq != 0 && p.anchorOf(earlier).compare(anchor) >= 0 {
@@ -225,7 +227,7 @@ func (p *puller) previous(n node) node {
 func (p *puller) pullNamedBy(n node) {
 	p.open = append(p.open, n.at)
 	for _, e := range p.index.edgesFrom(n.id) {
-		p.pullUpTo(p.nodeUpTo(e.named()))
+		p.pullUpTo(p.nodeUpTo(p.index.fenced(e.named(), n.at)))
 	}
 	p.open = p.open[:len(p.open)-1]
 }

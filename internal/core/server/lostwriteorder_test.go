@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/rescue"
 	"lifeboat/internal/service/rescue/bundle"
@@ -73,8 +72,7 @@ func TestLostBootsThatComeOutOfOrderAreListedBeforeLaterOnes(t *testing.T) {
 		boots = append(boots, e.ID.Boot)
 		return nil
 	}))
-	if len(boots) != 4 {
-		t.Fatalf("the history has the boots %v", boots)
+	if !slices.Equal(boots, []uint64{1, 2, 3, 4}) {
+		t.Errorf("the boots are listed as %v", boots)
 	}
-	knownbug.Expect(t, "N924", slices.IsSorted(boots), "the boots are listed as %v", boots)
 }

@@ -32,6 +32,9 @@ const (
 	TagSeenAsWritten   Tag = 132 // its author's Seen, if a server has restated that
 	TagToken           Tag = 133 // see Caller
 	TagFollows         Tag = 134 // events that a review has put back before it
+	TagWrittenAfter    Tag = 135 // a position that was stamped before it was written, though the entry there names it
+	TagLostAfter       Tag = 136 // see Lost
+	TagLostThrough     Tag = 137 // see Lost
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.

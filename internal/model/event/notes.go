@@ -69,18 +69,44 @@ func (e *Event) NoteOvertaken(by Place) { e.note(TagOvertaken, appendPlace(nil, 
 // Overtaken returns what NoteOvertaken recorded.
 func (e *Entry) Overtaken() (by Place, overtaken bool) { return e.notedPlace(TagOvertaken) }
 
-// NoteLostBefore is NoteOvertaken for an event that its phone had lost by the time that it wrote a later one. No link shows
-// that, so servers go by this note too.
-func (e *Event) NoteLostBefore(later ID, at Position) {
-	e.note(TagOvertaken, AppendEdge(appendPlace(nil, PlaceAt(at)), later))
+// Lost places an event that its phone had lost by the time that it wrote a later one. No link shows that.
+type Lost struct {
+	Before  ID       // the phone's next write that was made without it
+	At      Position // the earliest stamp of any such write
+	After   ID       // if set, a write that the phone had lost earlier still
+	Through ID       // if set, a later write that was lost with it, and has been stamped already
 }
 
-// LostBefore returns what NoteLostBefore recorded.
-func (e *Event) LostBefore() (later ID, lost bool) {
-	_, rest, _ := cutPosition(e.Fields.Get(TagOvertaken))
+// NoteLost is NoteOvertaken for such an event. Servers go by this note too.
+func (e *Event) NoteLost(lost Lost) {
+	e.note(TagOvertaken, AppendEdge(appendPlace(nil, PlaceAt(lost.At)), lost.Before))
+	if lost.After.Counter != 0 {
+		e.note(TagLostAfter, AppendEdge(nil, lost.After))
+	}
+	if lost.Through.Counter != 0 {
+		e.note(TagLostThrough, AppendEdge(nil, lost.Through))
+	}
+}
+
+// Lost returns what NoteLost recorded, or zero.
+func (e *Event) Lost() (lost Lost) {
+	at, rest, _ := cutPosition(e.Fields.Get(TagOvertaken))
 	_, rest, _ = cutNumber(rest)
-	later, _, lost = cutID(rest)
-	return later, lost
+	if before, _, noted := cutID(rest); noted {
+		lost = Lost{Before: before, At: at}
+		lost.After, _, _ = cutID(e.Fields.Get(TagLostAfter))
+		lost.Through, _, _ = cutID(e.Fields.Get(TagLostThrough))
+	}
+	return lost
+}
+
+// NoteWrittenAfter records that the entries up to a position cannot have known of the event.
+func (e *Event) NoteWrittenAfter(at Position) { e.note(TagWrittenAfter, appendPosition(nil, at)) }
+
+// WrittenAfter returns what NoteWrittenAfter recorded.
+func (e *Event) WrittenAfter() (at Position, noted bool) {
+	at, _, noted = cutPosition(e.Fields.Get(TagWrittenAfter))
+	return at, noted
 }
 
 // NoteFollows has some events listed before this one, in order. It reports whether there was room.

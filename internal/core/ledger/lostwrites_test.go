@@ -1,0 +1,84 @@
+package ledger_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+)
+
+func noteAt(id event.ID, seconds int64) event.Event {
+	return event.Event{ID: id, Time: seconds * 1000, Kind: "note", Entities: []event.Entity{patient(1)}, Body: []byte(`{}`)}
+}
+
+// listedTimes gives the second at which each record of the history was written. A ledger that is rebuilt from those
+// records must give the same.
+func (f *fixture) listedTimes() []int64 {
+	read := func(f *fixture) (entries []event.Entry, seconds []int64) {
+		if err := f.View().History(func(e *event.Entry) error {
+			entries, seconds = append(entries, *e), append(seconds, e.Time/1000)
+			return nil
+		}); err != nil {
+			f.t.Fatal(err)
+		}
+		return entries, seconds
+	}
+	entries, seconds := read(f)
+	slices.SortFunc(entries, func(a, b event.Entry) int { return a.Position.Compare(b.Position) })
+	rebuilt := newFixture(f.t, 0)
+	rebuilt.entries = entries
+	rebuilt.fetch(run.Whole)
+	if _, again := read(rebuilt); !slices.Equal(again, seconds) {
+		f.t.Fatalf("the order was %v, and after a rebuild is %v", seconds, again)
+	}
+	return seconds
+}
+
+// drawRestores gives a phone's boots. Before each it is either restarted, or restored to an earlier write. The last follows
+// a restore to the first, so all the others are lost.
+func drawRestores(random *rand.Rand) (boots [][]event.Event) {
+	var written []event.ID
+	count := 3 + random.IntN(4)
+	for n := range count {
+		var after event.ID
+		switch {
+		case n == 0:
+		case n == count-1 || random.IntN(2) == 0:
+			after = boots[0][len(boots[0])-1].ID
+		default:
+			after = written[len(written)-1]
+		}
+		var boot []event.Event
+		for counter := range 1 + random.Uint32N(3) {
+			written = append(written, event.ID{Phone: 1, Boot: uint64(1 + n*5%7), Counter: counter + 1})
+			boot = append(boot, noteAt(written[len(written)-1], int64(len(written))))
+		}
+		boot[0].After = after
+		boots = append(boots, boot)
+	}
+	return boots
+}
+
+func TestLostWritesAreListedAsTheyWereWrittenInWhateverOrderHoldersBringThem(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		boots := drawRestores(random)
+		f := newFixture(t, 0)
+		f.OpenTerm(smallTerm)
+		for _, e := range slices.Concat(boots[0], boots[len(boots)-1]) {
+			f.Stamp(e, 100, false)
+		}
+		lost := boots[1 : len(boots)-1]
+		random.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
+		var came []int64
+		for _, e := range slices.Concat(lost...) {
+			f.StampCarried(e, 100, false)
+			came = append(came, e.Time/1000)
+		}
+		if listed := f.listedTimes(); !slices.IsSorted(listed) {
+			t.Fatalf("seed %d: holders brought %v, and the history is %v", seed, came, listed)
+		}
+	}
+}
