@@ -22,4 +22,4 @@
 
 **Cost.** A write that has left memory is read once more when it becomes safe.
 
-**Open.** Seed 95000536 leaves a write local among full holders, and has not been shrunk. Probably they carry it already, and its author never asks again, since it stops at an earlier write that does not fit.
+Seed 95000536 was a fifth bug, [N970](N970-copies-whose-proofs-were-lost.md).

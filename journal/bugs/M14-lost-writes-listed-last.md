@@ -1,6 +1,6 @@
 # M14: a restored phone's lost writes were listed after its later ones
 
-**Found by** an independent tester (a model), in a drill of 120 phones. **Fixed for restored and damaged phones, but for [N924](N924-lost-boots-listed-last.md). It stays for two leaders.**
+**Found by** an independent tester (a model), in a drill of 120 phones. **Fixed for restored and damaged phones, with [N924](N924-lost-boots-listed-last.md). It stays for two leaders.**
 
 **Cause.** The phone's new boot is linked to the last write that it still has. Holders then bring the lost ones, and no link leads to those.
 

@@ -1,0 +1,27 @@
+# N970: writes that were on three phones stayed local for a whole outage
+
+**Found by** the simulator: seed 95000536, and then 20 of 20,000 schedules. **Fixed, but for N971 below.**
+
+**Cause.** An author stores its proofs only now and then, so a power cut loses some, and so does a cut link. Offering the writes again mends that while holders have room.
+A full holder is offered only the first write that it seems to lack, and is then shunned. At a large site it is in no crew, and is offered nothing. A holder that had locked a stretch could not recognise it at all.
+
+**Fix.** An author that makes no progress asks six phones every 10 s which of its local writes they have, and offers each just those (`mesh/recall.go`). The answer is a hint: only the usual proof counts.
+A holder recognises a locked stretch by checking its signatures, which are not locked, against the offered writes.
+
+**What failed.** The first attempt left out locked stretches, and 3 of the 21 seeds still failed. It also shared the backlog's lane, which offers to full holders never left free.
+
+**Tests.** The stories `copies-on-full-holders-are-found-after-a-power-cut` and `copies-that-are-locked-are-found-after-a-power-cut`.
+
+**Cost.** One byte on each reply. A stuck author sends a question of about 50 bytes every 10 s, and takes five minutes to ask 180 phones. It asks nothing on a jammed channel.
+
+## N971, open
+
+If some of a locked stretch's writes have been saved, its author no longer has them to offer. On full holders the rest then stay local, though they are on three phones (seed 41018136). Nothing is lost.
+
+| Option, not built | Why not |
+| --- | --- |
+| Vouch by id alone | A clone's different write under that id would be called copied. |
+| Keep each write's hash outside the lock | A thief could test guesses at one write, and not only at a whole stretch. |
+| The author keeps each chain's head where its outbox begins | It would be lost in the same power cut as the proofs. |
+
+`TestStoriesOfKnownBugs` has it, expected to fail.
