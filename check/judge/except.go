@@ -32,6 +32,7 @@ var (
 		`(\d+) entries that this mirror's copy lacks$`,
 		`(\d+) records that others name, and that have not arrived$`,
 		`(\d+) events from a copy of a retired phone;`,
+		`(\d+) events that are held for review;`,
 		`(\d+) events that an earlier server held for review,`,
 	)
 	// Some lines of an early chart.

@@ -90,8 +90,8 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 		survey.SamePatients = o.samePatients
 		survey.AsNew = o.asNew
 		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
-		if err == nil && survey.ForReview > 0 {
-			tell(cmd, "%d events are held for review, on this server alone; see `lifeboat review`, and keep the file until each is decided", survey.ForReview)
+		if held := survey.Events - events; err == nil && held > 0 {
+			tell(cmd, "%d events are held for review, unless they were decided before; see `lifeboat review`, and keep the file until each is decided", held)
 		}
 		return confirm(cmd, err, "All %d events are in the history, and safe.", events)
 	})

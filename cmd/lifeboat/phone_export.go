@@ -33,7 +33,7 @@ func newPhoneExportCommand() *cobra.Command {
 				return err
 			}
 			tellRescue(cmd, history.Report)
-			if len(history.Missing)+len(history.Locked)+len(history.Unreviewed) > 0 && !partial {
+			if len(history.Missing)+len(history.Locked)+len(history.Unreviewed)+len(history.Unsent) > 0 && !partial {
 				return errors.New("the history has gaps; add more phones, or give --partial to take what there is")
 			}
 			return history.WriteLines(cmd.OutOrStdout())
@@ -61,6 +61,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	}
 	for _, ids := range report.Unreviewed {
 		tell(cmd, "missing: writes %s to %d, which were held for review; name more phones, above all the one that wrote them", ids.At(ids.From), ids.To)
+	}
+	for _, ids := range report.Unsent {
+		tell(cmd, "missing: writes %s to %d, which later records show to have been made; name the phone that wrote them", ids.At(ids.From), ids.To)
 	}
 	if report.Encrypted > 0 {
 		tell(cmd, "the copies on holders' phones are encrypted: name three of the site's phones, or give --kit")

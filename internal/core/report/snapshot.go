@@ -25,6 +25,8 @@ type Snapshot struct {
 	*ledger.View
 	// Taken is the site's time at that moment.
 	Taken time.Time
+	// Omitted is set only for an export.
+	Omitted history.Omitted
 
 	standing   Standing
 	extent     event.Spans

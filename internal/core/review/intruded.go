@@ -122,20 +122,24 @@ func (q *Queue) Exceptions() (except []string) {
 		except = append(except, fmt.Sprintf("phone %.*s, enrolled by a revoked server", admission.MaxNameBytes, m.Label))
 	}
 	count(len(disowned)-mostNamed, "more phones that a revoked server enrolled")
-	count(q.fromRetired(), "events from a copy of a retired phone; see `lifeboat review`")
+	fromRetired, others := q.countWaiting()
+	count(fromRetired, "events from a copy of a retired phone; see `lifeboat review`")
+	count(others, "events that are held for review; see `lifeboat review`")
 	count(len(slices.DeleteFunc(q.lackedIDs(), q.history.Roster.Rejected)), "events that an earlier server held for review, until a phone that has them connects")
 	return except
 }
 
-// fromRetired counts the held events of retired phones. Such a phone is no exception, unless a backup or a copy of it has
-// turned up with writes.
-func (q *Queue) fromRetired() (n int) {
+// countWaiting leaves out the held events of revoked phones, which are exceptions themselves. A retired phone is none, unless a
+// backup or a copy of it has turned up with writes.
+func (q *Queue) countWaiting() (fromRetired, others int) {
 	for _, id := range q.Waiting() {
 		if m, _ := q.history.Roster.Member(id.Phone); m.Retired {
-			n++
+			fromRetired++
+		} else if !m.Revoked {
+			others++
 		}
 	}
-	return n
+	return fromRetired, others
 }
 
 // listedAndLacked counts the events that the roster names for review, and whose bodies this server lacks.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -71,11 +72,18 @@ func (s *Server) ImportCopied(phones []event.PhoneID) error {
 
 // ImportFlags has some events await review in the history, as they did in their own site. It goes before their import.
 func (s *Server) ImportFlags(ids []event.ID) error {
-	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Flagged()[id] || s.Has(id) })
-	if len(ids) == 0 {
-		return nil
+	return s.Flag(slices.DeleteFunc(ids, s.Has))
+}
+
+// Flag has some imported events await review in the history.
+func (s *Server) Flag(ids []event.ID) error {
+	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Flagged()[id] })
+	for some := range slices.Chunk(ids, review.MaxListed) {
+		if err := s.announce(roster.Change{Flagged: some}); err != nil {
+			return err
+		}
 	}
-	return s.announce(roster.Change{Flagged: ids})
+	return nil
 }
 
 // ImportAccepted lifts the flag from imported events that a phone wrote before it was revoked, since its revocation knows
@@ -126,6 +134,9 @@ func (s *Server) HasBody(id event.ID) bool {
 	stamps := s.history.Provable(id)
 	return len(stamps) > 0 && s.ledger.Holds(stamps[0])
 }
+
+// Indexed reports whether it is known which event is at a position.
+func (s *Server) Indexed(at event.Position) bool { return s.ledger.Known().Has(at) }
 
 // Absent is those of some positions that are known to exist, and of which not even the index is here.
 func (s *Server) Absent(set event.Spans) event.Spans {

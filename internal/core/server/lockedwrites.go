@@ -10,9 +10,10 @@ import (
 // A rescue names the writes that it could not unlock, and its import leaves a gap for each. In the rescue's own site they
 // can still come at any time, from a holder, their author or a handover file.
 
-// UnlockedSince is the gaps that stand in for such writes, where the site now has the write or holds it for review.
+// UnlockedSince is the gaps that stand in for such writes, where the site now has the write or holds it for review, or
+// its own site has since rejected it.
 func (s *Server) UnlockedSince() (found event.Spans) {
-	gaps := s.FormerGaps()
+	gaps, rejected := s.FormerGaps(), s.roster.FormerKeptOut().Rejected
 	for _, locked := range s.roster.LockedWrites() {
 		open := gaps.OfTerm(locked.StandIns)
 		if len(open) == 0 {
@@ -21,7 +22,7 @@ func (s *Server) UnlockedSince() (found event.Spans) {
 		var here event.Spans
 		at := event.Position{Term: locked.StandIns}
 		for id := range locked.IDs.All() {
-			if at.Seq++; open.Has(at) && len(s.rebuild.review.Lacks([]event.ID{id})) == 0 {
+			if at.Seq++; open.Has(at) && (rejected.Has(id) || len(s.rebuild.review.Lacks([]event.ID{id})) == 0) {
 				here = here.Extend(at.Span())
 			}
 		}

@@ -23,9 +23,10 @@ type Import struct {
 	Ended   bool           `cbor:"5,keyasint,omitempty"`
 	LastGap event.Position `cbor:"6,keyasint,omitzero"`
 	Locked  *LockedWrites  `cbor:"7,keyasint,omitempty"`
+	KeptOut KeptOut        `cbor:"236,keyasint,omitzero"`
 }
 
-// LockedWrites is writes that a rescue knew of and could not read. The positions of a made-up term stand for them, in order.
+// LockedWrites is writes that an export knew of and lacked. The positions of a made-up term stand for them, in order.
 type LockedWrites struct {
 	_        struct{} `cbor:",toarray"`
 	IDs      stretch.Ranges
@@ -46,11 +47,13 @@ func (r *Roster) LockedWrites() (all []LockedWrites) {
 type imports struct {
 	records         []Import
 	expected, found event.Spans
+	keptOut         KeptOut
 	ended           []Import // the latest such record of each former site
 }
 
 func (all *imports) add(record Import) {
 	all.records = append(all.records, record)
+	all.keptOut = all.keptOut.Union(record.KeptOut)
 	all.found = all.found.Union(record.Found)
 	all.expected = all.expected.Union(record.Extent).Union(record.Inherited).Minus(all.found)
 	if record.Ended {

@@ -65,7 +65,7 @@ func (a *api) export(w http.ResponseWriter, r *http.Request) error {
 		return reply.With(http.StatusBadRequest, err)
 	}
 	format.Scratch = a.host.Dir()
-	snap, err := a.awaitSite(r)
+	snap, err := a.awaitSnapshot(r, (*server.Server).ExportSnapshot)
 	if err != nil {
 		return err
 	}

@@ -94,9 +94,13 @@ func (a *api) chartsFarOff(r *http.Request) (standing server.Standing, farOff bo
 }
 
 // awaitSite is awaitSettled for a read of the whole site. It gives the snapshot whose standing was accepted.
-func (a *api) awaitSite(r *http.Request) (snap *server.Snapshot, err error) {
+func (a *api) awaitSite(r *http.Request) (*server.Snapshot, error) {
+	return a.awaitSnapshot(r, (*server.Server).Snapshot)
+}
+
+func (a *api) awaitSnapshot(r *http.Request, take func(*server.Server) *server.Snapshot) (snap *server.Snapshot, err error) {
 	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
-		err = a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot(); st = snap.Standing() })
+		err = a.do(r.Context(), func(s *server.Server) { snap = take(s); st = snap.Standing() })
 		return st, false, err
 	})
 	return snap, err

@@ -86,8 +86,9 @@ func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Sn
 	standing := snapshot.Standing()
 	w.Header().Set(standingHeader, url.PathEscape(Describe(standing)))
 	w.WriteHeader(http.StatusOK)
+	own, former := snapshot.Gaps()
 	return format.Write(w, snapshot, export.Standing{
-		Gaps:  export.GapsOf(snapshot.Gaps()),
+		Gaps:  export.GapsOf(own, former, snapshot.Omitted),
 		State: string(standing.State), Complete: standing.State == server.Whole && len(standing.Except) == 0,
 		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(), At: snapshot.Taken.UnixMilli(),
 	})
@@ -101,7 +102,7 @@ func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapsho
 		return format, nil, err
 	}
 	format.Scratch = h.dir
-	snapshot, err := query(r.Context(), h.backend, (*server.Server).Snapshot)
+	snapshot, err := query(r.Context(), h.backend, (*server.Server).ExportSnapshot)
 	if err != nil {
 		return format, nil, err
 	}

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"bytes"
 	"encoding/hex"
 	"io"
 	"slices"
@@ -32,31 +31,6 @@ func writeOpenedLines(w io.Writer, src Source, standing Standing, keys []roster.
 		}
 		return encode, nil
 	})
-}
-
-// Gaps is what the first line of an incomplete export says is missing: the last such position of each term. A site that
-// imports the file sees the other gaps between the lines' own positions.
-type Gaps struct {
-	Own       []event.Position `json:"missing_through"`
-	Inherited []event.Position `json:"former_missing_through"` // of the sites that this one had imported
-}
-
-// GapsOf takes the missing positions of a site, and of those that it had imported.
-func GapsOf(own, inherited event.Spans) Gaps {
-	const mostTerms = 500 // so that a line stays within event.MaxLine
-	lastOf := func(missing event.Spans) (last []event.Position) {
-		for _, span := range missing.FromStart() {
-			last = append(last, span.Last())
-		}
-		return last[max(0, len(last)-mostTerms):]
-	}
-	return Gaps{Own: lastOf(own), Inherited: lastOf(inherited)}
-}
-
-// AddTo adds the gaps, if there are any, to the line that AppendLine has just written.
-func (g Gaps) AddTo(b []byte) []byte {
-	b = appendList(bytes.TrimSuffix(b, []byte("}\n")), "missing_through", g.Own, jsontext.AppendPosition)
-	return append(appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition), "}\n"...)
 }
 
 // An Author is what a line says of the phone that wrote it. Its chart is folded by that, so an import needs it.

@@ -1,10 +1,11 @@
 package rescue
 
 import (
-	"maps"
 	"slices"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
@@ -52,22 +53,21 @@ func notIn(l *ledger.Ledger, entries []event.Entry) []event.Entry {
 	})
 }
 
-// listedForReview adds to some writes those that the roster names as held or void. It leaves out any that are given up or at hand.
-func (p *Pool) listedForReview(ids []event.ID, atHand []event.Entry) stretch.Ranges {
-	var listed, have stretch.Ranges
-	ids = slices.AppendSeq(ids, maps.Keys(p.roster.Reviewed()))
-	for _, trace := range p.roster.Traces() {
-		if len(trace.Positions.Minus(p.roster.WrittenOff())) > 0 {
-			ids = append(ids, trace.Events...)
-		}
+// noteOmitted works out what the history lacks besides its missing positions. It is given the writes that excluded runs only name.
+func (h *History) noteOmitted(site *history.History, queue *review.Queue, named []event.ID) {
+	var atHand, aside stretch.Ranges
+	for i := range h.review {
+		atHand.Add(h.review[i].ID)
 	}
-	for _, id := range slices.DeleteFunc(ids, p.roster.Rejected) {
-		listed.Add(id)
+	for _, id := range h.Aside {
+		aside.Add(id)
 	}
-	for i := range atHand {
-		have.Add(atHand[i].ID)
-	}
-	return listed.Minus(have)
+	keptOut := queue.KeptOut(named...)
+	keptOut.Held = keptOut.Held.Minus(atHand)
+	h.omitted = site.Omitted(keptOut)
+	h.Unreviewed = keptOut.Held.Minus(h.Locked)
+	h.Unsent = h.omitted.Lacked.Minus(atHand).Minus(aside).Minus(keptOut.Held).Minus(h.Locked)
+	h.omitted.Lacked = h.Locked.Union(h.Unreviewed).Union(h.Unsent)
 }
 
 // withoutRejected sets aside those of some entries that an operator has found false.

@@ -109,3 +109,19 @@ func TestAWriteThatAwaitsReviewOnAbsentPhonesIsNamedAsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestASkippedWriteIsNamedAsMissing(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal", "bea")
+	first, skipped, last := site.Write(0, "a"), site.Write(0, "b"), site.Write(0, "c")
+	page := site.Stamp(first, last)
+	for phone, outbox := range [][]event.Event{{skipped}, nil} {
+		var pool Pool
+		must(t, pool.Add(phoneOf(site, phone, outbox, page)))
+		history, err := pool.Merge()
+		var out bytes.Buffer
+		must(t, errors.Join(err, history.WriteLines(&out)))
+		if lacked := outbox == nil; history.Unsent.Has(skipped.ID) != lacked || bytes.Contains(out.Bytes(), []byte("missing_writes")) != lacked {
+			t.Errorf("phone %d's rescue lacks %v, and is %s", phone, history.Unsent, &out)
+		}
+	}
+}

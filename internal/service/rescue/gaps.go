@@ -19,8 +19,13 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 // what it lacks, whether the file had gaps or the import is cut short.
 func recordExtent(s *server.Server, survey Survey) error {
 	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked}
+	if isOwn := len(record.Extent) < len(survey.Extent); !isOwn {
+		record.KeptOut = survey.KeptOut.Minus(s.Roster().FormerKeptOut())
+	} else if lacked := record.Locked; lacked != nil && s.AccountsFor(lacked.IDs) { // or they would be counted twice
+		record.Extent, record.Locked = record.Extent.Minus(record.Extent.OfTerm(lacked.StandIns)), nil
+	}
 	_, recorded := s.Roster().ImportStart(record.Extent)
-	isNews := len(record.Expected().Minus(s.Roster().ValidFormerExtent())) > 0
+	isNews := len(record.Expected().Minus(s.Roster().ValidFormerExtent())) > 0 || !record.KeptOut.IsZero()
 	// What 0.6.0 imported has no notes, so it would all seem to be missing.
 	if !isNews || !recorded && isOfAnImportedSite(s, survey) {
 		return nil
@@ -39,7 +44,7 @@ func (im *importer) recordEnd(ctx context.Context) error {
 	isNews := false
 	err := im.site.Do(ctx, func(s *server.Server) {
 		gaps := s.FormerGaps()
-		record.Found = record.Found.Union(s.UnlockedSince()).Intersect(gaps)
+		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(s.UnlockedSince()).Intersect(gaps)
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
 		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0

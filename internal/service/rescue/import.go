@@ -36,7 +36,7 @@ type Site interface {
 // Each event keeps the bytes that its author wrote. The server notes on it the positions that it had, by which the others
 // name it, and where it belongs if that is earlier than its new position.
 func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
-	im := importer{site: site, patience: patience, survey: survey}
+	im := importer{site: site, patience: patience, survey: survey, heldIDs: map[event.ID]bool{}}
 	if err := im.checkPhones(ctx); err != nil {
 		return 0, err
 	}
@@ -62,6 +62,9 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 	}
 	if err == nil {
 		err = im.stamp(ctx, nil, 0)
+	}
+	if err == nil {
+		err = im.flagVoid(ctx)
 	}
 	if err == nil {
 		err = im.recordEnd(ctx)
@@ -100,6 +103,9 @@ type importer struct {
 	unnoted order.Placements
 	resent  [][]event.Position // the stamps of each line so far that had more than one
 	trusted []event.ID         // just stamped, and from before their phones' revocations
+	suspect event.Spans        // as the roster last gave them
+	held    []event.Span       // the stamps of the lines that the file takes for sound, and that are kept out
+	heldIDs map[event.ID]bool  // of all that are kept out
 	events  int
 	unsafe  event.Spans
 }
@@ -185,6 +191,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 		return batch, err
 	}
 	noted := s.Returned()
+	im.suspect = s.Roster().Suspect(im.survey.Extent, im.survey.KeptOut.Void)
 	for i, line := range batch {
 		if err := im.placeLine(s, line, noted); err != nil {
 			return batch[i:], err
@@ -204,12 +211,8 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 	if isNew {
 		im.settleSeen(&line)
 	}
-	if line.ForReview {
-		err := s.ImportForReview(line.Event)
-		if err == nil && !line.unstamped() {
-			s.HeldForReview().NoteVoid(line.Position, line.ID)
-		}
-		return err
+	if im.keepsOut(s, &line) {
+		return im.hold(s, &line)
 	}
 	stamps := line.stamps()
 	if isNew {

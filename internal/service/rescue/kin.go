@@ -41,6 +41,7 @@ type Survey struct {
 	// it had imported with gaps.
 	Extent, Inherited event.Spans
 	Locked            *roster.LockedWrites `json:",omitempty"`
+	KeptOut           roster.KeptOut       `json:",omitzero"`
 	HasLinks          bool                 // some line says what its phone's boot followed
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
 	AsNew bool
@@ -111,6 +112,9 @@ func SurveyOf(export io.Reader) (Survey, error) {
 func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
 	if line.locked != nil {
 		s.Locked = line.locked
+	}
+	if !line.keptOut.IsZero() {
+		s.KeptOut = s.KeptOut.Union(line.keptOut)
 	}
 	stamped := line.gaps.Own
 	if !line.ForReview && !line.unstamped() {

@@ -32,11 +32,7 @@ type seen struct {
 func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
-	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()))
-	locked := h.Locked.Union(h.Unreviewed)
-	if len(locked) > 0 {
-		gaps.Own = append(gaps.Own, standInsFor(locked, h.unsent))
-	}
+	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), h.omitted)
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
 		if _, flagged := slices.BinarySearchFunc(h.intruded, e.ID, event.ID.Compare); flagged {
@@ -45,8 +41,8 @@ func (h *History) WriteLines(w io.Writer) error {
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
 		line = export.AddOpened(line, &e.Event, h.noteKeys)
-		line = bytes.TrimSuffix(nameLocked(gaps.AddTo(line), locked), []byte("}\n"))
-		gaps, locked = export.Gaps{}, nil
+		line = bytes.TrimSuffix(gaps.AddTo(line), []byte("}\n"))
+		gaps = export.Gaps{}
 		if e.ID.Phone != 0 && e.ID.Counter == 1 && e.After.Counter == 0 && !e.LinkUnknown() && h.showsBeginnings(e.Position.Term) {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
@@ -81,7 +77,8 @@ type Line struct {
 	seenAll   bool                 // the export does not say what was seen
 	misplaced bool                 // the export lists it at its position, and not at its place
 	gaps      export.Gaps          // on an export's first line
-	locked    *roster.LockedWrites // on a rescue's
+	locked    *roster.LockedWrites // likewise
+	keptOut   roster.KeptOut       // likewise
 	noteKey   []byte               // of a restricted note that the export opened
 }
 
@@ -119,7 +116,6 @@ func Lines(r io.Reader) iter.Seq2[Line, error] {
 // lineFields is what an export's line has besides its write.
 type lineFields struct {
 	export.Gaps
-	MissingWrites [][2]event.ID `json:"missing_writes"`
 	ID            event.ID
 	After         *event.ID
 	Position      event.Position
@@ -171,6 +167,9 @@ func parseLine(raw lines.Line) (Line, error) {
 	}
 	line.noteKey, _ = hex.DecodeString(in.NoteKey) // the import counts a note with no good key, and says so
 	if line.locked, err = in.locked(); err != nil {
+		return Line{}, err
+	}
+	if line.keptOut, err = in.keptOut(); err != nil {
 		return Line{}, err
 	}
 	line.Event, err = in.event(w)

@@ -27,6 +27,7 @@ type History struct {
 	roster   *roster.Roster
 	noteKeys []roster.NoteKey // set only if the kit or several phones consent to opening restricted notes
 	review   []event.Entry
+	omitted  history.Omitted
 	intruded []event.ID // in order: they are in the history, and await review there
 	unsent   event.Term // of the writes that no server stamped
 }
@@ -65,7 +66,8 @@ func (p *Pool) Merge() (*History, error) {
 		p.report.MorePhones = 0
 	}
 	doubtful = p.withoutRejected(eachOnce(append(doubtful, unproved...)))
-	intruded := review.OpenQueue(site, memstore.New()).Intruded()
+	queue := review.OpenQueue(site, memstore.New())
+	intruded := queue.Intruded()
 	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
 	for _, e := range waiting {
@@ -91,7 +93,7 @@ func (p *Pool) Merge() (*History, error) {
 	}
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
-	h.Unreviewed = notHeld(l, p.listedForReview(named, h.review)).Minus(h.Locked)
+	h.noteOmitted(site, queue, named)
 	return h, nil
 }
 

@@ -53,6 +53,8 @@ type Report struct {
 	Locked stretch.Ranges
 	// Unreviewed names the writes that are listed for review or that a revoked server stamped, and that none of these phones has.
 	Unreviewed stretch.Ranges
+	// Unsent names the other writes that are known to have been made, by their phones' later writes or by records that name them.
+	Unsent stretch.Ranges
 	// Encrypted counts the runs on holders' phones that could not be decrypted.
 	Encrypted int
 	// LockedSnapshot is set if something is missing or void, and a phone has a snapshot that was not opened.

@@ -1,0 +1,22 @@
+package history
+
+import (
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
+)
+
+// Omitted is what a file of the history lacks, and what no gap between its positions shows.
+type Omitted struct {
+	roster.KeptOut
+	// Lacked is the writes that await review, and those that are known of and have no stamp.
+	Lacked stretch.Ranges
+	// NextTerm is a number above that of every term.
+	NextTerm uint32
+}
+
+// Omitted is given what review keeps out.
+func (h *History) Omitted(keptOut roster.KeptOut) Omitted {
+	unsent := h.Unsent()
+	lacked := keptOut.Held.Union(unsent.Awaited).Union(unsent.Lost).Union(unsent.WrittenOff)
+	return Omitted{KeptOut: keptOut, Lacked: lacked, NextTerm: h.Roster.Highest().Number() + 1}
+}

@@ -1,0 +1,51 @@
+package review
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+)
+
+// KeptOut is what an export must say that this site, or one that it imported, keeps out of the history. It is given any
+// writes that await review, and that neither the queue nor the roster names.
+func (q *Queue) KeptOut(more ...event.ID) roster.KeptOut {
+	r := q.history.Roster
+	ids := slices.Concat(more, q.IDs(), r.EverReviewed())
+	for _, trace := range r.Traces() {
+		if len(trace.Positions.Minus(r.WrittenOff())) > 0 {
+			ids = append(ids, trace.Events...)
+		}
+	}
+	var waiting, rejected []stretch.Range
+	for _, id := range slices.DeleteFunc(ids, q.history.HasEvent) {
+		if r.Rejected(id) {
+			rejected = append(rejected, stretch.Only(id))
+		} else {
+			waiting = append(waiting, stretch.Only(id))
+		}
+	}
+	former := r.FormerKeptOut()
+	former.Held = nil // those are among the former gaps
+	return former.Union(roster.KeptOut{Void: event.SpansOf(r.Void()...), Held: stretch.RangesOf(waiting...), Rejected: stretch.RangesOf(rejected...)})
+}
+
+// KeepsOut reports whether a write that a file offers must wait for an operator, whatever the file says of it. It is told
+// whether the file has a stamp for it.
+func (q *Queue) KeepsOut(id event.ID, stamped bool) bool {
+	r := q.history.Roster
+	_, listed := r.Reviewed()[id]
+	former := r.FormerKeptOut()
+	switch {
+	case r.Accepted(id) || q.history.HasEvent(id):
+		return false
+	case r.Rejected(id) || former.Rejected.Has(id):
+		return true
+	case !stamped && r.Doubts(id, id.Phone):
+		return true
+	case len(q.history.Provable(id)) > 0: // it fills a hole
+		return false
+	}
+	return listed || q.Has(id) || !stamped && (former.Held.Has(id) || r.RoleForbids(id))
+}

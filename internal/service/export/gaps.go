@@ -1,0 +1,85 @@
+package export
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/service/export/jsontext"
+)
+
+// These keep a line within event.MaxLine. Any lacked writes that are not named stay missing at the site that imports it.
+const (
+	mostTerms   = 500
+	mostRanges  = 200
+	mostKeptOut = 100
+	// MostNamedWrites bounds the writes in each list of ranges.
+	MostNamedWrites = 1 << 20
+)
+
+// Gaps is what the first line of an export says is not in it.
+type Gaps struct {
+	// Own is the last missing position of each term. A site that imports the file sees the other gaps between the lines' own.
+	Own       []event.Position `json:"missing_through"`
+	Inherited []event.Position `json:"former_missing_through"` // of the sites that this one had imported
+	// Writes has the ends of each range of missing writes that may never have had a position. A site knows its gaps by position, so
+	// they are given those of a made-up term, which is last in Own. A later import that brings them closes the gap.
+	Writes [][2]event.ID `json:"missing_writes"`
+	// These are a roster.KeptOut.
+	Void     [][2]event.Position `json:"void_positions"`
+	Held     [][2]event.ID       `json:"held_writes"`
+	Rejected [][2]event.ID       `json:"rejected_writes"`
+}
+
+// GapsOf takes the missing positions of a site, those of the sites that it had imported, and what it omits besides.
+func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
+	g := Gaps{
+		Own: lastOf(own), Inherited: lastOf(inherited), Writes: endsOf(omitted.Lacked, mostRanges),
+		Held: endsOf(omitted.Held, mostKeptOut), Rejected: endsOf(omitted.Rejected, mostKeptOut),
+	}
+	if len(omitted.Lacked) > 0 {
+		sum := event.Digest(pack.Encode(omitted.Lacked)) // so that other writes have another term
+		term := event.NewTerm(omitted.NextTerm, binary.BigEndian.Uint32(sum[:])|1<<31).WithPageSize(event.MaxPageSize)
+		g.Own = append(g.Own, event.Position{Term: term, Seq: uint32(min(int64(omitted.Lacked.Len()), event.MaxSeq))})
+	}
+	for _, span := range omitted.Void[max(0, len(omitted.Void)-mostKeptOut):] {
+		g.Void = append(g.Void, [2]event.Position{span.First(), span.Last()})
+	}
+	return g
+}
+
+func lastOf(missing event.Spans) (last []event.Position) {
+	for _, span := range missing.FromStart() {
+		last = append(last, span.Last())
+	}
+	return last[max(0, len(last)-mostTerms):]
+}
+
+func endsOf(ids stretch.Ranges, most int) (ends [][2]event.ID) {
+	writes := 0
+	for _, r := range ids {
+		if writes += r.Len(); writes <= MostNamedWrites && len(ends) < most {
+			ends = append(ends, [2]event.ID{r.At(r.From), r.At(r.To)})
+		}
+	}
+	return ends
+}
+
+// AddTo adds the gaps, if there are any, to the line that AppendLine has just written.
+func (g Gaps) AddTo(b []byte) []byte {
+	b = appendList(bytes.TrimSuffix(b, []byte("}\n")), "missing_through", g.Own, jsontext.AppendPosition)
+	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
+	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
+	b = appendPairs(b, "void_positions", g.Void, jsontext.AppendPosition)
+	b = appendPairs(b, "held_writes", g.Held, jsontext.AppendID)
+	return append(appendPairs(b, "rejected_writes", g.Rejected, jsontext.AppendID), "}\n"...)
+}
+
+func appendPairs[T any](b []byte, name string, pairs [][2]T, appendItem func([]byte, T) []byte) []byte {
+	return appendList(b, name, pairs, func(b []byte, pair [2]T) []byte {
+		return append(appendItem(append(appendItem(append(b, '['), pair[0]), ','), pair[1]), ']')
+	})
+}

@@ -1,0 +1,58 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export"
+)
+
+// These read back what export.GapsOf has put on a file's first line.
+
+// locked is the missing writes that it names, if any.
+func (in *lineFields) locked() (*roster.LockedWrites, error) {
+	ids, err := rangesIn("missing_writes", in.Writes)
+	switch {
+	case len(ids) == 0:
+		return nil, err
+	case len(in.Own) == 0:
+		return nil, malformed("missing_writes")
+	}
+	return &roster.LockedWrites{IDs: ids, StandIns: in.Own[len(in.Own)-1].Term}, nil
+}
+
+func (in *lineFields) keptOut() (roster.KeptOut, error) {
+	var void []event.Span
+	for _, ends := range in.Void {
+		span := event.Span{Term: ends[0].Term, From: ends[0].Seq, To: ends[1].Seq}
+		if span.Term == 0 || span.Term != ends[1].Term || !span.Valid() {
+			return roster.KeptOut{}, malformed("void_positions")
+		}
+		void = append(void, span)
+	}
+	held, errHeld := rangesIn("held_writes", in.Held)
+	rejected, errRejected := rangesIn("rejected_writes", in.Rejected)
+	return roster.KeptOut{Void: event.SpansOf(void...), Held: held, Rejected: rejected}, errors.Join(errHeld, errRejected)
+}
+
+// rangesIn takes writes through the API too, which Ranges.Valid does not.
+func rangesIn(field string, pairs [][2]event.ID) (ids stretch.Ranges, _ error) {
+	for _, ends := range pairs {
+		r := stretch.Only(ends[0])
+		if r.To = ends[1].Counter; r.At(r.To) != ends[1] || r.From == 0 || r.From > r.To || r.To > math.MaxInt32 {
+			return nil, malformed(field)
+		}
+		ids = append(ids, r)
+	}
+	if !slices.Equal(ids, stretch.RangesOf(slices.Clone(ids)...)) || ids.Len() > export.MostNamedWrites {
+		return nil, malformed(field)
+	}
+	return ids, nil
+}
+
+func malformed(field string) error { return fmt.Errorf("%q is not as an export writes it", field) }
