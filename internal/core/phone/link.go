@@ -343,6 +343,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetClock(now, m)
 	case *wire.Anchored:
 		p.onAnchored(m)
+	case *wire.Voids, *wire.HeldIDs, *wire.HeldEvents:
+		return p.copyHeld(m)
 	case *wire.SiteStanding:
 		return p.onSiteStanding(m)
 	case *wire.Synced:

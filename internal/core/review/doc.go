@@ -45,6 +45,6 @@
 // until its event is held for review or is in the history.
 //
 // A revoked phone is in no term, and sends no write unasked. The server answers each of its pings with an `AskOutbox` too. A
-// server that lacks events which the roster names for review sends each mirror one as well, and gets those that it held while
-// it led.
+// server that lacks events which the roster names for review sends each mirror one as well, and gets those that it has copied
+// (mirrored.go), or held while it led.
 package review

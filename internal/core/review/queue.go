@@ -39,6 +39,8 @@ type Queue struct {
 
 	alike map[[2]event.Position]bool            // whether two stamps are of the same bytes
 	asked clients.Notes[*clients.Session, bool] // whether a mirror has been asked for its held events
+
+	offered clients.Notes[*clients.Session, offered]
 }
 
 // A listing counts what can give the roster more to name: newly held events, and acts, since an acceptance makes room.

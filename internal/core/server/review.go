@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/acts"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/roster"
@@ -45,7 +46,7 @@ func (s *Server) takeVoids(c *session, m *wire.Voids) {
 	}
 }
 
-// takeHeld takes a batch of the events that a spare held for review while it led.
+// takeHeld takes a batch of the events that a spare holds for review.
 func (s *Server) takeHeld(c *session, batch *wire.Submit) error {
 	events, err := batch.Events()
 	if err != nil {
@@ -54,6 +55,31 @@ func (s *Server) takeHeld(c *session, batch *wire.Submit) error {
 	s.rebuild.review.HoldAll(events)
 	s.writes.outboxes.Took(c, events, batch.More)
 	return nil
+}
+
+// offerHeld tells each mirror of the events that are newly held for review.
+func (s *Server) offerHeld() {
+	for _, h := range s.clients.Mirrors {
+		if c := h.Session; c != nil && copiesHeld(c) {
+			for _, offer := range s.rebuild.review.OffersTo(c, s.now.Mono) {
+				s.air.lanes.Add(c, delivery.Routine, delivery.Ready(offer))
+			}
+		}
+	}
+}
+
+// sendHeld gives a mirror those that it asks for.
+func (s *Server) sendHeld(c *session, m *wire.HeldIDs) {
+	if !copiesHeld(c) {
+		return
+	}
+	for _, build := range s.rebuild.review.Batches(m.IDs) {
+		s.air.lanes.Add(c, delivery.Routine, delivery.Message{Build: build})
+	}
+}
+
+func copiesHeld(c *session) bool {
+	return c.Client.Mirror != nil && !c.Client.Member.Revoked && c.Fenced
 }
 
 // listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.

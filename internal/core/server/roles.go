@@ -73,6 +73,8 @@ func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	switch m.(type) {
 	case *wire.AskChart, *wire.AskCharts, *wire.AskList, *wire.AskStamped, *wire.AskRoll:
 		return role.Reads(), true
+	case *wire.HeldIDs:
+		return role.Reads(), true // and only a mirror is answered
 	case *wire.Submit:
 		return true, true // refuseForbidden judges each write, since some may be from before a change of role
 	case *wire.Ping, *wire.Presence, *wire.Report, *wire.Remnants, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,

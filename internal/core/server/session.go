@@ -128,6 +128,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.members.hubs.Heard(c, m)
 	case *wire.Voids:
 		s.takeVoids(c, m)
+	case *wire.HeldIDs:
+		s.sendHeld(c, m)
 	case *wire.Waiting:
 		s.onWaiting(c, m)
 	case *wire.Ack:
@@ -215,6 +217,7 @@ func (s *Server) resetSession(c *session) {
 	s.upkeep.shares.Reset(c)
 	s.upkeep.syncer.Reset(c)
 	s.upkeep.caveatsTold.Reset(c)
+	s.rebuild.review.Reset(c)
 	s.roll.Reset(c)
 	s.writes.replicator.Reset(c)
 	s.writes.receipts.Reset(c)

@@ -8,6 +8,7 @@ func (s *Server) tendRoster() {
 	s.noteForks()
 	s.rebuild.filler.RecordUnchecked(s.now.Mono, s.announce)
 	s.listReview()
+	s.offerHeld()
 	s.rebuild.writers.Judge(s.doubt)
 	s.endWriteOffs()
 	s.recordLostEnds()

@@ -1,5 +1,5 @@
 // Package held is how a server's store keeps the events that are held for review. A server reads them while it leads,
-// and hands them over while it is a spare.
+// and copies them and hands them over while it is a spare.
 package held
 
 import (

@@ -26,7 +26,7 @@ type DropExcluded struct {
 	Marks []runstore.Mark
 }
 
-// Voids goes before a mirror's held events, and says where a revoked server had stamped them.
+// Voids goes before held events, to or from a mirror, and says where a revoked server had stamped them.
 type Voids struct {
 	_      struct{} `cbor:",toarray"`
 	Stamps []VoidStamp
