@@ -69,7 +69,7 @@ func (o standbyOptions) run(cmd *cobra.Command) error {
 	}
 	switch status.State {
 	case server.StandbyReady:
-	case server.StandbyPending, server.StandbyUntried, server.StandbyUnlocked:
+	case server.StandbyPending, server.StandbyUntried, server.StandbyUnlocked, server.StandbyFull:
 		tell(cmd, "Warning: %s", status.Advice)
 	case serverhost.StandbyAlone:
 		return fmt.Errorf("no server of %q answered, so no phone knows this standby, and its key is still on its disk; start the server, or name it with --peer, and run this again", k.Name)

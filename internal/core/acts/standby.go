@@ -30,6 +30,7 @@ const (
 	StandbyUntried  StandbyState = "untried"  // no server has reached it at its address, or none lately
 	StandbyOutdated StandbyState = "outdated" // it speaks another protocol than the site's phones
 	StandbyUnlocked StandbyState = "unlocked" // it would work, but its key is on its disk
+	StandbyFull     StandbyState = "full"     // its disk has too little room for the site, or has failed
 	StandbyUsed     StandbyState = "used"     // it has taken over, and is now a server like any other
 	StandbyRevoked  StandbyState = "revoked"
 )
@@ -67,6 +68,16 @@ func (d *Desk) MeetStandby(key trust.Key, url string, protocol int, lock unlock.
 	return &roster.Change{Standby: &met, StandbyLock: lock, StandbyBars: barred.Checksum()}
 }
 
+// NoteStandbyDisk is the change that says whether a standby's disk is too full for the site, or nil if that is no news.
+func (d *Desk) NoteStandbyDisk(key trust.Key, full bool) *roster.Change {
+	for _, known := range d.history.Roster.Standbys() {
+		if known.Key == key && known.Full != full && !d.history.Roster.ServerRevoked(key) {
+			return &roster.Change{Standby: &known, StandbyLock: known.Lock, StandbyBars: known.Bars, StandbyFull: full}
+		}
+	}
+	return nil
+}
+
 // Standbys lists the site's standbys.
 func (d *Desk) Standbys(witnesses func() admission.Witnesses) []Standby {
 	list := []Standby{}
@@ -102,6 +113,8 @@ func (d *Desk) standbyState(known roster.Standby, witnesses func() admission.Wit
 		return StandbyUsed
 	case known.Protocol != wire.Version:
 		return StandbyOutdated
+	case known.Full:
+		return StandbyFull
 	case time.UnixMilli(d.clock.Present()).Sub(time.Unix(known.Tried, 0)) > TryStandbyEvery:
 		return StandbyUntried
 	case !d.phonesKnow(known, witnesses):

@@ -22,6 +22,7 @@ const (
 	StandbyUntried  = acts.StandbyUntried
 	StandbyOutdated = acts.StandbyOutdated
 	StandbyUnlocked = acts.StandbyUnlocked
+	StandbyFull     = acts.StandbyFull
 	StandbyUsed     = acts.StandbyUsed
 	StandbyRevoked  = acts.StandbyRevoked
 	TryStandbyEvery = acts.TryStandbyEvery
@@ -33,6 +34,19 @@ func (s *Server) MeetStandby(cert trust.Cert, url string, protocol int, lock unl
 		s.noteServer(cert)
 		_ = s.act(s.members.desk.MeetStandby(cert.Key, url, protocol, lock, barred, reached), nil) // the term is open, so it cannot fail
 	}
+}
+
+// NoteStandbyDisk records whether the disk of a standby that has just been met is too full for the site.
+func (s *Server) NoteStandbyDisk(key trust.Key, full bool) {
+	if s.terms.Open() != 0 {
+		_ = s.act(s.members.desk.NoteStandbyDisk(key, full), nil) // the term is open, so it cannot fail
+	}
+}
+
+// HistoryBytes is about what the history takes on a server's disk, with the files that are made from it.
+func (s *Server) HistoryBytes() int64 {
+	const forEachRecord = 140 // as the guide allows
+	return max(s.history.Runs.Bytes(), forEachRecord*int64(s.history.Extent.Len()))
 }
 
 // Standbys lists the site's standbys.

@@ -91,6 +91,8 @@ type Change struct {
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
+	// StandbyFull goes with a Standby whose disk had too little room for the site, or had failed.
+	StandbyFull bool `cbor:"237,keyasint,omitempty"`
 	// StandbyLock goes with a Standby: who can open its disk. Releases up to 0.7.0 did not say, so theirs count as open.
 	StandbyLock unlock.Lock `cbor:"216,keyasint,omitempty"`
 	// StandbyBars goes with a Standby: the checksum of the phones that its disk is locked against.

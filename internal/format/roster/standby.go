@@ -19,10 +19,12 @@ type Standby struct {
 	Lock unlock.Lock `cbor:"-"`
 	// Bars is its record's StandbyBars.
 	Bars uint32 `cbor:"-"`
+	// Full is its record's StandbyFull.
+	Full bool `cbor:"-"`
 }
 
-func (r *Roster) noteStandby(s Standby, lock unlock.Lock, bars uint32) {
-	s.Lock, s.Bars = lock, bars
+func (r *Roster) noteStandby(s Standby, lock unlock.Lock, bars uint32, full bool) {
+	s.Lock, s.Bars, s.Full = lock, bars, full
 	r.standbys = slices.DeleteFunc(r.standbys, func(old Standby) bool { return old.Key == s.Key || old.URL == s.URL })
 	r.standbys = append(r.standbys, s)
 }

@@ -180,7 +180,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.writtenOff = r.writtenOff.Minus(c.Found)
 		r.givenUp = r.givenUp.Minus(c.Found)
 	case c.Standby != nil:
-		r.noteStandby(*c.Standby, c.StandbyLock, c.StandbyBars)
+		r.noteStandby(*c.Standby, c.StandbyLock, c.StandbyBars, c.StandbyFull)
 	case c.GroupsDealt != 0:
 		r.groupsDealt = c.GroupsDealt
 	case c.BarRevoked:

@@ -48,6 +48,8 @@ type Standing struct {
 	Mirror bool `json:"mirror,omitempty"`
 	// DiskFailed is true of a server that could not take over.
 	DiskFailed bool `json:"disk_failed,omitempty"`
+	// Room is how many bytes of history its disk could take. Only a standby gives it, and only if its system will say.
+	Room *uint64 `json:"room,omitempty"`
 	// Standby is true of one that has no records, and waits until phones need it.
 	Standby bool `json:"standby,omitempty"`
 	// Lock is who can open its disk. Phones that can open a leader's can open that of any server of its kit.

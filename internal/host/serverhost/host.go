@@ -61,6 +61,8 @@ type Config struct {
 	Clock   clock.Source
 	Dialer  link.Dialer // reaches other servers
 	Disk    diskstore.Options
+	// DiskSpace gives the bytes that are free in a folder, and in all. By default it asks the system.
+	DiskSpace func(dir string) (free, total uint64)
 	// Interfaces lists the machine's addresses. By default it asks the system.
 	Interfaces func() ([]net.Addr, error)
 	// Listening, if set, is told the address once the port is taken.

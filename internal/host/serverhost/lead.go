@@ -90,6 +90,7 @@ func (h *Host) shareAddresses(s *server.Server) {
 		if seen.Standby {
 			if seen.URL == seen.Address {
 				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, seen.Barred, true)
+				s.NoteStandbyDisk(seen.Cert.Key, lacksRoom(seen.Standing, s.HistoryBytes()))
 			}
 			continue
 		}
@@ -126,7 +127,7 @@ func (h *Host) followersStanding() peer.Standing {
 	lock, barred := h.folder.LockAndBarred()
 	standing := peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.Fault() != nil, Lock: lock}
 	if standing.Standby {
-		standing.Barred = barred
+		standing.Barred, standing.Room = barred, h.room()
 	}
 	return standing
 }

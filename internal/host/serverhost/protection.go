@@ -42,14 +42,15 @@ func (p *Protection) warn(trouble wire.Troubles, format string, args ...any) {
 
 // safeguards is the facts that a leader's protection is judged by.
 type safeguards struct {
-	free, total uint64
-	usb         *usbcopy.Status
-	standbys    []server.Standby
-	lock        unlock.Lock   // of the leader's own disk
-	barred      unlock.Barred // by the roster
-	spare       bool          // one is running
-	rebuilding  bool          // so the operator has more urgent things to do than prepare a standby
-	aloneSince  time.Time     // when this server took over, or lost its spare; zero if it has done neither
+	free, total  uint64
+	usb          *usbcopy.Status
+	standbys     []server.Standby
+	lock         unlock.Lock   // of the leader's own disk
+	barred       unlock.Barred // by the roster
+	spare        bool          // one is running
+	failedSpares []string      // the addresses of those that are running, and whose disks are not working
+	rebuilding   bool          // so the operator has more urgent things to do than prepare a standby
+	aloneSince   time.Time     // when this server took over, or lost its spare; zero if it has done neither
 }
 
 func (g safeguards) judge() Protection {
@@ -72,6 +73,9 @@ func (g safeguards) judge() Protection {
 			p.warn(0, "%s", warning)
 		}
 	}
+	for _, url := range g.failedSpares {
+		p.warn(0, "The spare at %s is not copying, and cannot take over: its disk is full or failing.", url)
+	}
 	if g.spare || g.rebuilding {
 		return p
 	}
@@ -92,14 +96,8 @@ func (g safeguards) judge() Protection {
 // server still has no roster, if that is known.
 func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string) {
 	g := safeguards{usb: h.copyStatus(), lock: h.folder.Lock()}
-	g.free, g.total = diskSpace(h.Dir())
-	var spareSeen time.Time
-	for _, s := range h.peers.Since(time.Time{}) {
-		if isSpare(s) && s.At.After(spareSeen) {
-			spareSeen = s.At
-		}
-	}
-	g.spare = time.Since(spareSeen) < spareGrace
+	g.free, g.total = h.diskSpace()
+	spareSeen := g.noteSpares(h.peers.Since(time.Time{}), time.Now())
 	alone := h.tookOver
 	if spareSeen.After(alone) {
 		alone = spareSeen
@@ -125,6 +123,46 @@ func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string)
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)
 	})
+}
+
+// noteSpares returns when a spare was last seen. One whose disk has failed is a spare that has just been lost.
+func (g *safeguards) noteSpares(peers []peer.Sighting, now time.Time) (last time.Time) {
+	for _, s := range peers {
+		failed, running := s.DiskFailed, now.Sub(s.At) < spareGrace
+		if s.DiskFailed = false; !isSpare(s) {
+			continue
+		}
+		if s.At.After(last) {
+			last = s.At
+		}
+		if running && failed {
+			g.failedSpares = append(g.failedSpares, s.URL)
+		}
+		g.spare = g.spare || running && !failed
+	}
+	slices.Sort(g.failedSpares)
+	g.failedSpares = slices.Compact(g.failedSpares)
+	return last
+}
+
+func (h *Host) diskSpace() (free, total uint64) {
+	if h.cfg.DiskSpace != nil {
+		return h.cfg.DiskSpace(h.Dir())
+	}
+	return diskSpace(h.Dir())
+}
+
+// room is the free bytes beyond those that a day's work needs. It is nil if the system will not say.
+func (h *Host) room() *uint64 {
+	if free, total := h.diskSpace(); total > 0 {
+		return new(free - min(free, leastFreeBytes, total/2))
+	}
+	return nil
+}
+
+// lacksRoom reports whether a standby's disk has failed, or has no room for a history of so many bytes.
+func lacksRoom(standby peer.Standing, history int64) bool {
+	return standby.DiskFailed || standby.Room != nil && *standby.Room <= uint64(history)
 }
 
 func clockWarning(s *server.Server) string {

@@ -47,3 +47,15 @@ func TestAServerOfAnotherReleaseIsNoSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareWhoseDiskHasFailedIsMissedThoughAStandbyIsReady(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	for ago, warnings := range map[time.Duration]int{time.Second: 2, time.Minute: 1} {
+		g := safeguards{standbys: []server.Standby{{State: server.StandbyReady, Tried: now.Add(-time.Hour), Lock: unlock.OwnKit}}}
+		spare := peer.Sighting{Claim: peer.Claim{Protocol: wire.Version, Standing: peer.Standing{DiskFailed: true}}, At: now.Add(-ago)}
+		g.aloneSince = g.noteSpares([]peer.Sighting{spare}, now)
+		if got := g.judge(); got.troubles != wire.SpareGone || len(got.Warnings) != warnings {
+			t.Errorf("%v after it was seen: got %b, with %q", ago, got.troubles, got.Warnings)
+		}
+	}
+}

@@ -45,6 +45,7 @@ var standbyAdvice = map[server.StandbyState]string{
 	server.StandbyUntried:  "The server has not reached this standby at its address. Check that address, and this machine's firewall.",
 	server.StandbyOutdated: "This standby will not work, as it has another release than the server. Give both the same one.",
 	server.StandbyUnlocked: "This standby would work, but its key is on its disk, and opens the server and the USB stick. Guard it as you would the kit, and switch it on again when the console asks.",
+	server.StandbyFull:     "This standby cannot be relied on, as its disk has too little room for the site's records, or is failing. Make room, and switch it on again.",
 	server.StandbyUsed:     "This standby's key has been used by a server. Prepare it again, in an empty folder.",
 	server.StandbyRevoked:  "This standby has been revoked, and phones refuse it. Prepare it again, in an empty folder.",
 	StandbyAlone:           "This standby hears no server. It takes over as soon as a phone needs it: open the app on one.",

@@ -171,6 +171,7 @@ const standbyFaults = {
   pending: "Too few phones know it yet",
   untried: "Not tried lately: switch it on for a minute",
   unlocked: "Would work, but its key is on its disk: guard it, and switch it on again",
+  full: "Its disk is too full, or failing: make room, and switch it on",
   outdated: "Will not work: give it this server's release, and switch it on",
 };
 
