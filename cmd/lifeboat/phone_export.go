@@ -69,7 +69,7 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 		tell(cmd, "the copies on holders' phones are encrypted: name three of the site's phones, or give --kit")
 	}
 	if report.Encrypted+len(report.Locked) > 0 && len(report.Lagging) > 0 {
-		tell(cmd, "these phones missed a change of kit, and do not count among the three: %s", strings.Join(report.Lagging, ", "))
+		tell(cmd, "these phones missed a change of kit, and may not count among the three: %s", strings.Join(report.Lagging, ", "))
 	}
 	if report.LockedSnapshot {
 		tell(cmd, "these phones' snapshots may have some of what is missing, such as allergies: give the latest kit with --kit, which alone opens them")

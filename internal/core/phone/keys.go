@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/unlock"
@@ -73,4 +74,20 @@ func (p *Phone) onAskKey(m *wire.AskKey) error {
 	}
 	p.send(&wire.GiveKey{Answer: answer})
 	return nil
+}
+
+// Consent opens the shares that were left for this phone, if it has missed a change of kit.
+func (p *Phone) Consent() unlock.Consent { return p.id.consent() }
+
+func (id identity) consent() unlock.Consent {
+	return unlock.ConsentOf(roster.IDOf(id.Secret.Key()), id.Secret)
+}
+
+// ConsentIn is Consent for a phone that is not running, with the shares that it keeps for others.
+func ConsentIn(st store.Store) (unlock.Consent, []unlock.LeftShares) {
+	id, err := loadIdentity(st)
+	if err != nil {
+		return unlock.Consent{}, nil
+	}
+	return id.consent(), roster.Load(st, id.Site).LeftShares()
 }

@@ -178,6 +178,9 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	l.lag = now.Mono - l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
 	proof.Keys = p.Keys().Fingerprint()
+	if p.mirror == nil && p.roster.RescueAddress(proof.Phone).Phone == 0 {
+		proof.RescueAddress = new(p.Consent().Address())
+	}
 	if p.id.Token != nil {
 		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
 	}

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
 )
 
 // A new enrolment is offered to a few phones, and to all once those have had this long to confirm it.
@@ -28,7 +29,7 @@ func (s *Server) enrol(c *session) error {
 		return admission.NotYet(waited, ErrNotStamping)
 	}
 	if _, enrolled := s.roster.Member(proof.Phone); !enrolled {
-		if err := s.addMember(proof.Join, waited); err != nil {
+		if err := s.addMember(proof.Join, s.rescueAddressOf(c), waited); err != nil {
 			return err
 		}
 	}
@@ -39,7 +40,7 @@ func (s *Server) enrol(c *session) error {
 	return s.awaitWitnesses(member, waited)
 }
 
-func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
+func (s *Server) addMember(join *wire.Join, address []unlock.Address, waited time.Duration) error {
 	slip, err := s.members.slips.Check(join)
 	if err != nil {
 		return err
@@ -52,6 +53,7 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 		}
 	}
 	enrolment := s.members.slips.Use(join, early)
+	enrolment.RescueAddresses = address
 	enrolment.Joined = s.clock.Site()
 	return s.record(enrolment)
 }

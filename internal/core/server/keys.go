@@ -36,6 +36,7 @@ func (s *Server) dealKeys(c *session) {
 		return
 	}
 	c.Dealer = s.dealer()
+	s.leaving.addresses = append(s.leaving.addresses, s.rescueAddressOf(c)...)
 	if kit := s.roster.Kit().Changes(); kit > 0 && s.kitDealtTo(c.Client.Member.Phone) != kit {
 		s.store.Put(dealtKey(c.Client.Member.Phone), pack.Record(kit))
 	}
@@ -101,6 +102,7 @@ func (s *Server) tendKeys() {
 	if s.cfg.Dealer == nil || s.cfg.Rehearsal != nil || s.Revoked() {
 		return
 	}
+	s.leaveShares()
 	for _, h := range s.clients.All {
 		switch c := h.Session; {
 		case c == nil || c.Dealer == nil:

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"lifeboat/internal/core/compaction"
@@ -31,7 +32,7 @@ func (s *Server) pageIsRipe() bool {
 	}
 	page := &s.openPage
 	if span != page.span {
-		*page = openPage{span: span, weighAt: s.now.Mono + closePageAfter}
+		*page = openPage{span: span, weighAt: s.now.Mono + cmp.Or(s.cfg.ClosePageAfter, closePageAfter)}
 	}
 	if !page.ripe && s.now.Mono >= page.weighAt {
 		page.weighAt = s.now.Mono + weighPageEvery

@@ -44,6 +44,10 @@ type Change struct {
 	GroupsDealt int64 `cbor:"226,keyasint,omitempty"`
 	// BarRevoked says that no more such phones are waited for, so disks are locked against revoked ones from now on.
 	BarRevoked bool `cbor:"227,keyasint,omitempty"`
+	// RescueAddresses say where phones' shares can be left. One may also go with its Enrolment.
+	RescueAddresses []unlock.Address `cbor:"229,keyasint,omitempty"`
+	// LeftShares are for phones that missed a change of kit.
+	LeftShares *unlock.LeftShares `cbor:"230,keyasint,omitempty"`
 	// Former gives the first wards of another site's phones, whose events have been imported.
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// FormerCopied names those of another site's phones that were on more than one device.

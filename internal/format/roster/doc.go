@@ -50,6 +50,8 @@
 //   - Key 27, standby: `[key, URL, protocol, when it was last reached]`.
 //   - Key 226: when a phone of 0.7.0 was last given its groups' secrets, in Unix milliseconds.
 //   - Key 227: true once disks are to be locked against revoked phones.
+//   - Key 229, alone or beside an enrolment: `[[phone, the R of its consent to a rescue]…]`.
+//   - Key 230, shares for phones that missed a change of kit: `[sender's point, rescue keys, [[phone, parcel]…]]`.
 //   - Key 37, sighting of a spare, mirror or standby: `[key, when it was first seen]`.
 //   - Key 50, closing: every phone retires: `[the positions whose bodies are in the checked archive]`.
 //   - Key 61, the phones that an import brought, and their wards: `[[phone, ward], …]`.

@@ -27,25 +27,26 @@ type state struct {
 	servers         []Sighting
 	certified       []trust.Cert // as sightings gave them, and not yet checked
 	dealing         Dealing
-	groupsDealt     int64
-	barsRevoked     bool
-	unerased        []event.PhoneID // revoked for good, and not by retiring
-	settings        map[string]string
-	carers          map[string]Carer  // by CarerKey
-	everCarers      map[string]string // the names of those, and of the removed
-	logged          []LogExtent
-	namesakes       []Namesake
-	noteKeys        []NoteKey
-	writtenOff      event.Spans
-	givenUp         event.Spans
-	closed          bool
-	archived        event.Spans
-	salvaged        event.Spans
-	traces          []RecordedTrace
-	relics          []Relic
-	reached         event.Spans
-	revoked         map[trust.Key]Revocation
-	opened          int64
+	leftShares
+	groupsDealt int64
+	barsRevoked bool
+	unerased    []event.PhoneID // revoked for good, and not by retiring
+	settings    map[string]string
+	carers      map[string]Carer  // by CarerKey
+	everCarers  map[string]string // the names of those, and of the removed
+	logged      []LogExtent
+	namesakes   []Namesake
+	noteKeys    []NoteKey
+	writtenOff  event.Spans
+	givenUp     event.Spans
+	closed      bool
+	archived    event.Spans
+	salvaged    event.Spans
+	traces      []RecordedTrace
+	relics      []Relic
+	reached     event.Spans
+	revoked     map[trust.Key]Revocation
+	opened      int64
 	kits
 	lineage
 	decisions
@@ -105,6 +106,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	r.decisions.apply(at, c)
 	r.noteServer(c)
 	r.noteLogged(c)
+	r.noteLeftShares(c)
 	switch {
 	case c.Open != nil:
 		r.opened = c.Open.Time

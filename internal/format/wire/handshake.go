@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
 )
 
 // A Nonce makes a signature good for one connection.
@@ -48,6 +49,8 @@ type Proof struct {
 	Join   *Join       // from a phone whose enrolment is not done yet
 	Mirror *trust.Cert // from a spare or a copy, in place of Phone
 	Keys   uint32      // the fingerprint of the Keys that the phone holds, or zero
+	// RescueAddress is set unless the phone's roster has it.
+	RescueAddress *unlock.Address
 	// Report goes to a server that has yet to open a term, which can then fetch history with no Welcome.
 	Report    *Report
 	Signature trust.Signature

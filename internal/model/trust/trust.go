@@ -38,6 +38,7 @@ const (
 	ForKeyRequest   Purpose = "lifeboat 1 key request\n"
 	ForHubSeed      Purpose = "lifeboat 1 hub seed\n"
 	ForPost         Purpose = "lifeboat 1 post\n"
+	ForRescue       Purpose = "lifeboat 1 consent to a rescue\n"
 	ForWord         Purpose = "lifeboat 1 word\n"
 )
 

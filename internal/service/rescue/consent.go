@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue/bundle"
 	"lifeboat/internal/storage/folder"
@@ -24,13 +26,22 @@ type consent struct {
 // which is reported when its records are wanted.
 func gatherConsent(paths []string, kit *unlock.Dealer) consent {
 	c := consent{kit: kit, shares: map[[32]byte][]unlock.Share{}}
+	var consents []unlock.Consent
+	left := map[string]unlock.LeftShares{} // most phones have the same
 	for _, path := range paths {
-		file, _ := os.ReadFile(path)
-		if locked, ok := bundle.ParseLocked(file); ok {
-			c.add(locked.Key)
-			c.add(locked.Others...)
-		} else if folder.IsPhone(path) {
-			c.addFolder(path)
+		offer := offerOf(path)
+		c.add(offer.Others...)
+		consents = append(consents, offer.Consent)
+		for _, shares := range offer.Left {
+			left[string(pack.Encode(shares))] = shares
+		}
+	}
+	for _, shares := range left {
+		for _, given := range consents {
+			// A share that is not needed is not used, since a false one would spoil the rest.
+			c.add(slices.DeleteFunc(shares.Open(given), func(key unlock.RescueKey) bool {
+				return unlock.Combine(key.Public, c.shares[key.Public]) != nil
+			})...)
 		}
 	}
 	return c
@@ -42,13 +53,24 @@ func (c consent) add(keys ...unlock.RescueKey) {
 	}
 }
 
-func (c consent) addFolder(dir string) {
-	st, err := folder.ReadStore(dir, nil)
+// offerOf is what a phone's rescue file has outside its box, or would have.
+func offerOf(path string) (offer bundle.Locked) {
+	file, _ := os.ReadFile(path)
+	if locked, ok := bundle.ParseLocked(file); ok {
+		locked.Others = append(locked.Others, locked.Key)
+		return locked
+	}
+	if !folder.IsPhone(path) {
+		return offer
+	}
+	st, err := folder.ReadStore(path, nil)
 	if err != nil {
-		return
+		return offer
 	}
 	defer st.Close()
-	c.add(phone.RescueKeysOf(st)...)
+	offer.Others = phone.RescueKeysOf(st)
+	offer.Consent, offer.Left = phone.ConsentIn(st)
+	return offer
 }
 
 // open reads a rescue file, locked or not.

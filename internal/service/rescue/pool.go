@@ -59,7 +59,7 @@ type Report struct {
 	Encrypted int
 	// LockedSnapshot is set if something is missing or void, and a phone has a snapshot that was not opened.
 	LockedSnapshot bool
-	// Lagging names the phones that missed a change of kit. They have no share in the keys of what holders have kept since.
+	// Lagging names the phones that missed a change of kit. Their shares of its keys were left only if they had met this release.
 	Lagging []string
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int

@@ -15,7 +15,11 @@ import (
 	"lifeboat/internal/model/unlock"
 )
 
-const lockedMagic = "lifeboat rescue 1\n"
+const (
+	lockedMagic = "lifeboat rescue 2\n"
+	// A file of version 1 is a Locked alone, with no consent and no left shares.
+	firstLockedMagic = "lifeboat rescue 1\n"
+)
 
 // A Locked is a rescue file: a bundle that only the kit, or the files of enough phones together, can open.
 type Locked struct {
@@ -25,6 +29,17 @@ type Locked struct {
 	// Others is its shares of the site's other rescue keys, since a phone with an older roster may have chosen one of those.
 	Others []unlock.RescueKey
 	Box    []byte // a NaCl sealed box of the bundle
+	// Consent opens any shares that were left for this phone, in the others' Left.
+	Consent unlock.Consent      `cbor:"-"`
+	Left    []unlock.LeftShares `cbor:"-"`
+}
+
+// lockedFile is what a file holds.
+type lockedFile struct {
+	_       struct{} `cbor:",toarray"`
+	Locked  Locked
+	Consent unlock.Consent
+	Left    []unlock.LeftShares
 }
 
 // RescueFile is everything on a phone, locked so that it takes more than half of the site's phones to open, and never
@@ -48,7 +63,7 @@ func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
 		return nil, err
 	}
 	others := slices.DeleteFunc(p.RescueKeys(), func(other unlock.RescueKey) bool { return other == key })
-	body := pack.Encode(Locked{Key: key, Others: others, Box: sealed})
+	body := pack.Encode(lockedFile{Locked: Locked{Key: key, Others: others, Box: sealed}, Consent: p.Consent(), Left: p.Roster().LeftShares()})
 	sum := event.Digest(body)
 	return slices.Concat([]byte(lockedMagic), sum[:], body), nil
 }
@@ -68,7 +83,15 @@ func phonesInUse(known *roster.Roster) int {
 func ParseLocked(file []byte) (l Locked, ok bool) {
 	const sumSize = len(event.Hash{})
 	rest, ok := bytes.CutPrefix(file, []byte(lockedMagic))
-	ok = ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], &l) == nil
+	var read lockedFile
+	var into any = &read
+	if !ok {
+		rest, ok = bytes.CutPrefix(file, []byte(firstLockedMagic))
+		into = &read.Locked
+	}
+	ok = ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil
+	l = read.Locked
+	l.Consent, l.Left = read.Consent, read.Left
 	return l, ok
 }
 
