@@ -159,9 +159,20 @@ func (p person) toName(draft *record.Record, weighed record.History) record.Hist
 	case record.KindOrder, record.KindDose, record.KindAllergy:
 		return p.drugList().BearingOn(draft)
 	case record.KindDischarge: // care that it had not seen may be a return
-		return append(p.stays.Last().Records.Of(stays.Kinds...), weighed...)
+		care := p.stays.Last().Records
+		return slices.Concat(care.Of(stays.Kinds...), lastOfEachBoot(care), weighed)
 	}
 	return weighed
+}
+
+// lastOfEachBoot gives the records that stand for all of some. A board has only the urgent ones while there is no server,
+// so it could not follow edges that lead through the others.
+func lastOfEachBoot(h record.History) record.History {
+	last := map[event.ID]uint32{}
+	for _, r := range h {
+		last[r.ID.OfBoot()] = max(last[r.ID.OfBoot()], r.ID.Counter)
+	}
+	return slices.DeleteFunc(slices.Clone(h), func(r *record.Record) bool { return r.ID.Counter < last[r.ID.OfBoot()] })
 }
 
 // ties gives the merges and splits that stand, and the corrections that have undone others.

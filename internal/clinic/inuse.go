@@ -110,6 +110,9 @@ func (s Site) useOfUnit(key string) (use census.Use, err error) {
 		if u.InStock() || anyOpen(u.Alerts) {
 			use.Charts = u.Chains
 		}
+		if short, has := u.ShortLabel(); has && len(u.MaybeUsed) > 0 {
+			use.Charts = slices.Concat(u.Chains, s.Kin(short))
+		}
 	}
 	return use, err
 }

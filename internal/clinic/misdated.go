@@ -17,7 +17,7 @@ const mostMisdatedSets = 8
 func (p person) worstOrder(ordered record.History) (worst, deciding record.History) {
 	var doubtful record.History
 	for _, r := range ordered {
-		if r.TimeInDoubt() {
+		if r.OrderInDoubt() {
 			doubtful = append(doubtful, r)
 		}
 	}
@@ -49,14 +49,14 @@ func (p person) worstOrder(ordered record.History) (worst, deciding record.Histo
 
 // raiseMisdated raises each record whose wrong clock could change a dose, the flag or a task of a patient in care.
 func (p person) raiseMisdated(in *record.Inbox, sum Summary, list *drugs.List) {
-	if sum.Discharged != "" || !slices.ContainsFunc(p.History, (*record.Record).TimeInDoubt) {
+	if sum.Discharged != "" || !slices.ContainsFunc(p.History, (*record.Record).OrderInDoubt) {
 		return
 	}
 	_, deciding := p.worstOrder(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals)))
-	deciding = append(deciding, list.Misdated()...)
+	doses := list.Misdated()
 	for _, r := range p.History {
 		opens := func(t tasks.Task) bool { return t.Record == r.ID }
-		if r.TimeInDoubt() && (slices.Contains(deciding, r) || slices.ContainsFunc(sum.Open.Recorded, opens)) {
+		if slices.Contains(deciding, r) || r.TimeInDoubt() && (slices.Contains(doses, r) || slices.ContainsFunc(sum.Open.Recorded, opens)) {
 			in.RaiseMisdated(r, Describe)
 		}
 	}

@@ -222,3 +222,21 @@ func TestFluidsThatOnlyAnUncheckedClockPutsInALaterStayGoUnderToSort(t *testing.
 	unchecked(s, time.Hour, 0)
 	equal(t, "to sort", len(patient(t, s, "P").ToSort), 1)
 }
+
+func TestAnUncheckedClockHidesNoFlag(t *testing.T) {
+	for _, waited := range []time.Duration{time.Hour, 3 * time.Hour} { // so it is dated after the other set, or before it
+		for _, low := range []int{1, 2} {
+			s, spo2 := inOutage(), []int{98, 98, 98}
+			s.Now, spo2[low] = s.Now.Add(12*time.Hour), 80
+			s.Write(1, "P", "vitals", `{"spo2":%d}`, spo2[1])
+			s.Now = s.Now.Add(2 * time.Hour)
+			s.Write(2, "P", "vitals", `{"spo2":%d}`, spo2[2])
+			unchecked(s, waited, 0)
+			for _, doubted := range []bool{true, false} {
+				p := patient(t, s, "P")
+				equal(t, fmt.Sprint(waited, low, ": flagged, and alerted"), []bool{p.Flag != nil, alertsOfKind(p, "clock") == 1}, []bool{doubted, doubted})
+				s.Write(1, "P", "vitals", `{"spo2":98}`)
+			}
+		}
+	}
+}

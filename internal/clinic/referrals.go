@@ -54,11 +54,15 @@ func describeLetter(r *record.Record) phrase.Phrase {
 func (p person) raiseReferred(in *record.Inbox, list *drugs.List) {
 	changedBySender(in, p.History)
 	usedMeanwhile(in, p.History)
+	linkedMeanwhile(in, p.History)
 	sendersHazards(in, p.History)
 	ordersEndedBySender(in, p.History, list, withdrawnBySender(in, p.History))
 	for _, cover := range p.stays.Last().Records.Covers() {
 		if record.InFuture(cover.Made(), cover.Written()) && p.stays.Last().Discharge == nil {
 			in.Raise(record.AlertClock, ClockAhead(cover.Made()-cover.Written()), record.History{cover}, Describe)
+		}
+		if behind := cover.Get(record.FieldBehind).Int(); behind > 0 && p.stays.Last().Discharge == nil {
+			in.Raise(record.AlertClock, ClockBehind(behind), record.History{cover}, Describe)
 		}
 	}
 }
@@ -84,6 +88,11 @@ func sendersHazards(in *record.Inbox, h record.History) {
 // ClockAhead tells of a file that was made so many milliseconds after it was taken in.
 func ClockAhead(ms int64) phrase.Phrase {
 	return phrase.Label("alert.senderClock", words.Duration(time.Duration(ms)*time.Millisecond))
+}
+
+// ClockBehind tells of a sender whose clock was slow by so many milliseconds.
+func ClockBehind(ms int64) phrase.Phrase {
+	return phrase.Label("alert.senderSlow", words.Duration(time.Duration(ms)*time.Millisecond))
 }
 
 // withdrawnBySender raises what still stands here, though a later referral says that its sender has corrected it.
@@ -152,6 +161,21 @@ func usedMeanwhile(in *record.Inbox, h record.History) {
 		another := r.Origin() == "" || first(r) && record.Original(r.Origin()) != record.Original(referred.Origin())
 		if another && r.Band() == referred.Band() && r.Refiled == "" && !slices.ContainsFunc(h, knew) {
 			in.Raise(record.AlertReferral, phrase.Label("alert.sharedWristband", r.Key(record.PatientType)), record.History{referred, r}, Describe)
+		}
+	}
+}
+
+// linkedMeanwhile is usedMeanwhile for the patient's other wristbands, each of which a referral joins to their chart if it is unused.
+func linkedMeanwhile(in *record.Inbox, h record.History) {
+	for _, link := range record.Tail(h.Of(record.KindMerge), record.MostTies) {
+		if link.Field(record.FieldFirst) != "true" {
+			continue
+		}
+		anothers := func(r *record.Record) bool {
+			return r.Kind == record.KindRegister && r.Stands() && r.Band() == link.Band() && r.Origin() == "" && r.Refiled == "" && !r.GoesBy(link)
+		}
+		if i := slices.IndexFunc(h, anothers); i >= 0 {
+			in.Raise(record.AlertReferral, phrase.Label("alert.sharedWristband", link.Key(record.PatientType)), record.History{link, h[i]}, Describe)
 		}
 	}
 }

@@ -64,10 +64,12 @@ func readSendersWord(h record.History) sendersWord {
 
 // against gives the record by which another site has ended or changed an open order, unknown to its author, or nil.
 func (w sendersWord) against(o drugs.Order, r *record.Record) *record.Record {
-	if ending := w.byOrder[r.Field("continues")]; ending != nil {
+	// A stop that was dated ahead is already the end of an order that continues its offer.
+	cutsShort := func(stop *record.Record) bool { return stop != nil && (o.EndsAt == 0 || stop.At() < o.EndsAt) }
+	if ending := w.byOrder[r.Field("continues")]; cutsShort(ending) {
 		return ending
 	}
-	if stop := cmp.Or(w.byCourse[o.Course()], w.withdrawals[r.Field(record.FieldCourse)]); stop != nil && !r.GoesBy(stop) {
+	if stop := cmp.Or(w.byCourse[o.Course()], w.withdrawals[r.Field(record.FieldCourse)]); cutsShort(stop) && !r.GoesBy(stop) {
 		return stop
 	}
 	var offered record.Offer
@@ -84,7 +86,7 @@ func (w sendersWord) against(o drugs.Order, r *record.Record) *record.Record {
 	// Staff at either site may have typed the order again, which ties it to no course.
 	for _, e := range slices.Backward(record.Tail(w.endings, record.LeastReach)) {
 		goesOn := offered.Cover != nil && e.Before(offered.Cover) && (!offered.PassedOn() || !drugs.SameOrder(e.order, o.Prescription))
-		if !goesOn && e.order.Shape == o.Shape && w.list.SameDrug(e.order.Drug, o.Drug) && !r.GoesBy(e.Record) {
+		if !goesOn && cutsShort(e.Record) && e.order.Shape == o.Shape && w.list.SameDrug(e.order.Drug, o.Drug) && !r.GoesBy(e.Record) {
 			return e.Record
 		}
 	}

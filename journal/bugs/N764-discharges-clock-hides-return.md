@@ -15,3 +15,5 @@ Care also came first if its stamp is one that the discharge's phone had reached.
 **Tests.** `TestAReturnThatOnlyADischargesClockHidesGoesUnderToSort` and `TestCareGoesUnderToSortOnlyIfItsHubWasNotTheDischarges`.
 
 **Cost.** 0.7.0's discharges named less. One of those from an outage, with an unchecked clock, can go under To sort after the upgrade: nothing shows that its author had seen the last dose. Phones keep an outage's vital signs on a chart that has a discharge.
+
+**What failed.** A board with no server has only urgent records, so it could not follow an edge through routine vital signs, and kept a discharged patient (seed 42024609). A discharge now names each boot's last record itself.

@@ -10,7 +10,7 @@
 
 **Cost.** A site that records no receipts has a hazard for each transfusion.
 
-**The real bag** at first stayed in stock. The app's form now looks for the number among the units in stock, takes the one bag that fits, warns, and checks that bag (`charts.test.js`). An outside system's short label still leaves the bag in stock, beside the hazard, until it is corrected.
+**The real bag** at first stayed in stock. The app's form now looks for the number among the units in stock, takes the one bag that fits, warns, and checks that bag (`charts.test.js`). An outside system has no form, so the bag's own fold now looks for uses of its number (`blood/shortlabel.go`). The bag then has an alert and a caution, and leaves `in_stock`, until the record is corrected or the alert acknowledged. The reverse, a code added to a number that was received without one, has only the patient's hazard.
 
 **What failed.** At first a phone that had been closed raised the hazard for a unit whose receipt it merely lacked. It now does so only if it has the whole unit, or the server lists it.
 

@@ -175,6 +175,52 @@ test("charts and papers", async (t) => {
     },
   );
 
+  await t.test("another system's label without its code puts the bag in doubt, on every list", async () => {
+    await receive("WBB-015-RC");
+    await admit("S-1");
+    const inStock = async () => (await site.api("blood?in_stock")).units.length;
+    assert.equal(await inStock(), 1);
+    await a.press("Blood");
+    await reads(/WBB-015-RC/);
+    const { id } = await write("S-1", "transfusion", { volume_ml: 250 }, "wbb015");
+    await eventually(async () => assert.equal(await inStock(), 0));
+    await reads(/under the label wbb015/);
+    await write("S-1", "correction", { target: id }, "wbb015");
+    await eventually(async () => assert.equal(await inStock(), 1));
+    await eventually(async () => assert.doesNotMatch(await a.page.innerText("#screen"), /under the label/));
+  });
+
+  await t.test("a dose in Arabic digits is on the chart and on paper in those that everyone reads", async () => {
+    await admit("S-2");
+    await a.openChart("S-2");
+    await a.record("Dose", { Drug: "morphine", "Amount, with its unit": "٠٫١٥ mg" });
+    await reads(/morphine 0\.15 mg/);
+    await a.press("Summary");
+    await reads(/morphine 0\.15 mg/);
+  });
+
+  await t.test("a patient under To sort is flagged, and an SpO₂ alone does not end oxygen's points", async () => {
+    await admit("S-3", { age: "40" });
+    await write("S-3", "discharge", { outcome: "home" });
+    await write("S-3", "vitals", { spo2: 80 });
+    await a.openChart("S-3");
+    await reads(/See urgently/);
+    await admit("S-4", { age: "40" });
+    await write("S-4", "vitals", { pulse: 115, spo2: 95, oxygen: 6 });
+    await write("S-4", "vitals", { spo2: 94 });
+    await a.openChart("S-4");
+    await reads(/ 94/);
+    await reads(/See urgently/);
+  });
+
+  await t.test("a dose within its order's range draws no warning", async () => {
+    await admit("S-5");
+    await write("S-5", "drug_order", { drug: "morphine", dose: "2.5-5 mg", route: "IV" });
+    await a.openChart("S-5");
+    await a.record("Give", { "Amount, with its unit": "5 mg" });
+    await eventually(async () => assert.equal((await chartOf("S-5")).doses[0]?.dose, "5 mg"));
+  });
+
   await t.test("Find marks the dead, and passes a new wristband on to Register", async () => {
     await admit("R-2");
     await a.openChart("R-2");

@@ -270,7 +270,7 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 		}
 	}
 	markLatest(func(*record.Record) bool { return true })
-	markLatest((*record.Record).TimeInDoubt)
+	markLatest((*record.Record).OrderInDoubt)
 	markLatest(func(r *record.Record) bool { return stays.SuggestsLife(record.Site{}, r) })
 	for _, m := range record.Measures {
 		markLatest(func(r *record.Record) bool { return m.In(r) != "" })

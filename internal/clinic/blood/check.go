@@ -64,7 +64,10 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64, stock ...str
 	}
 	var reasons []phrase.Phrase // about a bag that is known, which matter more than its label, and so come first
 	for _, one := range meant {
-		u := s.unit(one)
+		u, err := s.unit(one)
+		if err != nil {
+			return Check{}, err
+		}
 		undated := phrase.When(!u.Unreceived && u.Expires == 0 && u.UnreadExpires == "", phrase.Say("unit.noExpiry"))
 		for _, warning := range phrase.Said(append(u.Warnings(patientGroup, now), undated)...) {
 			if len(meant) > 1 {
@@ -100,8 +103,12 @@ func (s Site) CheckReceipt(key, product string, expires, now int64) (Check, erro
 		switch {
 		case !b.received:
 		case own == b.label || sameProduct && (!own.whole() || !b.whole()):
+			u, err := s.unit(b)
+			if err != nil {
+				return Check{}, err
+			}
 			check.Warnings = append(check.Warnings, phrase.Join(" ", phrase.Say("label.receivedAlready", "unit", b.inWords()),
-				s.unit(b).used(), phrase.Say("label.anotherProduct")))
+				u.used(), phrase.Say("label.anotherProduct")))
 		case product != "" && product == b.product:
 			check.Warnings = append(check.Warnings, phrase.Say("label.sameProduct", "unit", b.inWords()))
 		}

@@ -86,7 +86,10 @@ func (s Site) Donation(key string) (map[string]*Unit, error) {
 	}
 	units := map[string]*Unit{}
 	for _, b := range d {
-		own := s.unit(b)
+		own, err := s.unit(b)
+		if err != nil {
+			return nil, err
+		}
 		own.Chains = read
 		for entity := range b.chains {
 			u := *own
@@ -129,7 +132,7 @@ func (b *bag) state() *Unit {
 }
 
 // unit is a bag's state with its alerts.
-func (s Site) unit(b *bag) *Unit {
+func (s Site) unit(b *bag) (*Unit, error) {
 	u := new(*b.state())
 	u.MaybeUsed = b.maybeUsed()
 	h := record.History(u.Timeline)
@@ -146,10 +149,11 @@ func (s Site) unit(b *bag) *Unit {
 	b.contents.raiseDisputes(in, b.key)
 	doubtfulLabels(in, b)
 	doubtfulTwins(in, u, b)
+	err := s.doubtShortLabel(in, u)
 	in.RaiseTooLarge()
 	u.Alerts, _ = in.Worded()
 	u.bag, u.firstGiven = nil, nil // a list may keep the unit, and must not keep its records
-	return u
+	return u, err
 }
 
 // claims gives the records that each say where the unit is now. Steps that merely led up to a later one make no

@@ -1,6 +1,7 @@
 package flowsheet
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/clinic/record"
@@ -24,6 +25,15 @@ var routes = []route{
 	{"surgery", record.KindSurgery, "blood_loss_ml", true},
 }
 
+func (way route) has(r *record.Record) bool {
+	return r.Kind == way.kind && !r.Restated && (r.Field(way.field) != "" || r.Kind == record.KindTransfusion)
+}
+
+// InBalance reports whether one of the site's own records counts in its stay's balance.
+func InBalance(r *record.Record) bool {
+	return slices.ContainsFunc(routes, func(way route) bool { return way.has(r) })
+}
+
 // A Balance is the fluid of 24 hours, in ml.
 type Balance struct {
 	In      float64            `json:"in"`
@@ -38,8 +48,11 @@ func Fluids(stay record.History, now int64) []Balance {
 	const mostDays = 3
 	balances := []Balance{}
 	for _, r := range stay {
+		if elsewhere := r.Referred(); elsewhere != nil && elsewhere.Field(record.FieldBalanced) == "true" {
+			r = elsewhere
+		}
 		for _, way := range routes {
-			if r.Kind != way.kind || r.Restated || r.Field(way.field) == "" && r.Kind != record.KindTransfusion {
+			if !way.has(r) {
 				continue
 			}
 			day := int(min(max(now-r.Ended(), 0)/(24*time.Hour).Milliseconds(), mostDays))

@@ -23,6 +23,12 @@ func (r *Record) TimeInDoubt() bool {
 	return !r.correctsClock()
 }
 
+// OrderInDoubt reports whether a clock may have put the record on the wrong side of another: it is plainly wrong, or is
+// unchecked and has no prompt stamp to bear it out.
+func (r *Record) OrderInDoubt() bool {
+	return r.TimeInDoubt() || r.UncheckedTime() && !r.Missing && (r.Position.Seq == 0 || r.SlowToArrive())
+}
+
 // correctsClock reports whether the record states a time that its wrong clock would not have offered. A form starts from
 // the clock's date, so "ten minutes ago" is as wrong as the clock is.
 func (r *Record) correctsClock() bool {
@@ -60,7 +66,7 @@ func (r *Record) LatestAt() int64 {
 
 // SurelyAfter reports whether a record's care came after that of one whose time is in doubt.
 func (k Knowledge) SurelyAfter(r, doubtful *Record) bool {
-	afterStamp := doubtful.Position.Seq != 0 && !r.TimeInDoubt() && r.CareTime() > (doubtful.Entry.Stamped+1)*1000
+	afterStamp := doubtful.Position.Seq != 0 && !r.OrderInDoubt() && r.CareTime() > (doubtful.Entry.Stamped+1)*1000
 	return afterStamp || !r.DoneEarlier() && k.WroteAfter(r, doubtful)
 }
 
@@ -72,7 +78,8 @@ func (k Knowledge) OtherOrders(ordered History, doubtful *Record) (orders []Hist
 	for late < len(rest) && !k.SurelyAfter(rest[late], doubtful) {
 		late++
 	}
-	for (doubtful.WrongClock || doubtful.DatedAfterStamp()) && early > 0 && !k.WroteAfter(doubtful, rest[early-1]) {
+	mayBeFast := doubtful.WrongClock || doubtful.DatedAfterStamp() || !doubtful.ClockJumped()
+	for mayBeFast && early > 0 && !k.WroteAfter(doubtful, rest[early-1]) {
 		early--
 	}
 	for _, place := range []int{late, early} {
@@ -85,7 +92,11 @@ func (k Knowledge) OtherOrders(ordered History, doubtful *Record) (orders []Hist
 
 // RaiseMisdated raises a record whose time is in doubt, and matters.
 func (in *Inbox) RaiseMisdated(r *Record, say Describer) {
-	in.Raise(AlertClock, phrase.Say("alert.wrongClock"), History{r}, say)
+	headline := phrase.Say("alert.wrongClock")
+	if !r.TimeInDoubt() {
+		headline = phrase.Say("alert.uncheckedClock")
+	}
+	in.Raise(AlertClock, headline, History{r}, say)
 }
 
 // InFuture reports whether a record's date shows a reader that one of their clocks is wrong. With no stamp, nothing else

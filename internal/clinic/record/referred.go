@@ -25,7 +25,9 @@ const (
 	FieldHazards    = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
 	FieldRecorder   = "referred_recorder" // who typed the original in the name of another
 	FieldNoPIN      = "referred_no_pin"   // true if its writer gave no PIN
-	FieldFirst      = "referred_first"    // true on an arrival that was written on an empty chart
+	FieldBehind     = "clock_behind"      // on a cover, the milliseconds by which its sender's clock had been slow
+	FieldBalanced   = "referred_balanced" // true inside a transfusion or an operation that was in its site's fluid balance
+	FieldFirst      = "referred_first"    // true on an arrival or a merge that was written on an empty chart
 )
 
 // Origin names the record at another site that this one is a copy of. It is empty for the site's own records.

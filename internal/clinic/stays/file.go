@@ -25,6 +25,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 
 	c.isSettled = c.settled()
 	periods := c.divide()
+	c.noteFirstFiled(periods)
 	periodOf := make([]int, len(h))
 	for i, r := range h {
 		if r.Struck {
@@ -75,6 +76,20 @@ func File(h record.History, k record.Knowledge) *Chart {
 	return c
 }
 
+// noteFirstFiled finds when staff have said that the patient was back by. To sort does not list the vital signs and fluids
+// that followed, so those must go with it.
+func (c *Chart) noteFirstFiled(periods []*Stay) {
+	for _, r := range c.history {
+		if c.names.filed[r] == nil || !showsPresence(r) || r.UncheckedTime() {
+			continue
+		}
+		at, _ := c.periodOf(r, periods)
+		if period := periods[at]; at > 0 && len(period.arrivals) > 0 && c.after(r, periods[at-1].Discharge) {
+			period.firstFiled = slices.MinFunc(record.History{r, cmp.Or(period.firstFiled, r)}, record.ByTimeOfCare)
+		}
+	}
+}
+
 // periodOf gives the index of the period that a record is in, and whether that is beyond doubt.
 func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) {
 	if len(periods) == 1 {
@@ -112,7 +127,8 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	}
 	period := periods[at]
 	present := (showsPresence(r) || bounds && r.Kind != record.KindDischarge) && !c.followsDeath(r)
-	if at > 0 && !c.sinceArrival(r, period.arrivals) {
+	sinceFiled := period.firstFiled != nil && r.CareTime() >= period.firstFiled.CareTime()
+	if at > 0 && !sinceFiled && !c.sinceArrival(r, period.arrivals) {
 		if !bounds && (!present || isVitals(r) && len(period.arrivals) > 0) {
 			return at - 1, true
 		}

@@ -17,6 +17,8 @@ type names struct {
 	byText  map[string]*record.Record   // the names that have been looked up
 	// filed gives the record whose stay a filing put each record in. One that begins a stay is given as itself.
 	filed map[*record.Record]*record.Record
+	// filings gives the filing that did so.
+	filings map[event.ID]*record.Record
 }
 
 func readNames(h record.History, k record.Knowledge) names {
@@ -30,7 +32,8 @@ func readNames(h record.History, k record.Knowledge) names {
 		}
 	}
 	filings = slices.DeleteFunc(filings, func(filing *record.Record) bool { return targets[filing] == nil })
-	for id, filing := range k.AgreedFilings(filings, "stay") {
+	n.filings = k.AgreedFilings(filings, "stay")
+	for id, filing := range n.filings {
 		if r := n.withID(id); r != nil {
 			n.filed[r] = targets[filing]
 		}

@@ -37,6 +37,7 @@ type Stay struct {
 	Doubtful record.History
 
 	arrivals       record.History // several if more than one person admitted the patient
+	firstFiled     *record.Record // the earliest care since the last discharge that staff have put in it, or nil
 	mayBePaperwork bool
 	unfiled        record.History // the records that may belong to the stay before it or, if it has ended, to a new one
 }

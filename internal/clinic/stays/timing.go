@@ -99,8 +99,7 @@ func (t timing) ownClockMayHide(r, discharge *record.Record) bool {
 // dischargesClockMayHide reports whether care may have followed a discharge that only an unchecked clock dates. A prompt
 // stamp bears that clock out.
 func (t timing) dischargesClockMayHide(r, discharge *record.Record) bool {
-	waited := discharge.Position.Seq == 0 || discharge.SlowToArrive()
-	return discharge.Kind == record.KindDischarge && waited && discharge.UncheckedTime() && showsPresence(r) &&
+	return discharge.Kind == record.KindDischarge && discharge.OrderInDoubt() && showsPresence(r) &&
 		t.MayBeLater(r, discharge) && !t.existedBefore(r, discharge)
 }
 
@@ -114,6 +113,9 @@ func (t timing) existedBefore(r, discharge *record.Record) bool {
 func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
 	if t.ownClockMayHide(r, other) || t.dischargesClockMayHide(r, other) {
 		return true
+	}
+	if t.precedents[other].Has(r) && !other.DoneEarlier() {
+		return false
 	}
 	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))
 }

@@ -36,8 +36,12 @@ func (c *Chart) ToSort(in *record.Inbox, say record.Describer) []ToSort {
 	item := ToSort{Earlier: earlier.Discharge.ID, Later: New}
 	headline := phrase.Say("alert.mayBeBack")
 	if last.Discharge == nil && !last.mayBePaperwork {
-		item.Later = last.ID.String()
 		headline = phrase.Say("alert.betweenStays")
+	}
+	// If only some care is in doubt, and not the arrival, calling that care new would begin one more stay.
+	arrived := len(last.arrivals) > 0 && !slices.ContainsFunc(last.arrivals, func(r *record.Record) bool { return c.unfiled[r] })
+	if last.Discharge == nil && (!last.mayBePaperwork || arrived) {
+		item.Later = last.ID.String()
 	}
 	records := record.History(slices.Compact(slices.SortedFunc(slices.Values(last.unfiled), record.ByTimeOfCare)))
 	for _, r := range record.Head(records, mostListed) {

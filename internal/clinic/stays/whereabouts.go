@@ -70,7 +70,11 @@ func (c *Chart) journey(site record.Site) journey {
 		j.home.Bed = ""
 		first := cmp.Or(s.firstEssential(), s.Arrival)
 		if i > 0 && (c.names.filed[s.Arrival] != nil || !c.IsAbout(first, c.Stays[i-1].Arrival.Band())) {
-			j.to(Place{Ward: site.WardOf(first)})
+			ward := site.WardOf(first)
+			if filing := c.names.filings[s.Arrival.ID]; ward == "" && filing != nil { // an outside system is in no ward
+				ward = site.WardOf(filing)
+			}
+			j.to(Place{Ward: ward})
 		}
 		for _, r := range slices.Concat(s.Landmarks.Of(record.KindRegister), s.Landmarks.Of(record.KindMove)) {
 			if c.isCurrent(r) {

@@ -30,7 +30,11 @@ type row struct {
 		Acknowledged bool
 		Events       []event.ID
 	}
-	ToSort []struct{ Records []event.ID } `json:"to_sort"`
+	ToSort []struct {
+		Records []event.ID
+		Earlier event.ID
+		Later   string
+	} `json:"to_sort"`
 	// OpenAlerts and Hazards take the place of Alerts on the app's board.
 	OpenAlerts int `json:"open_alerts"`
 	Hazards    []string

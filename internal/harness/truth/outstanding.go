@@ -11,17 +11,37 @@ func (g *game) judgeOutstanding(p *playing, boards map[string]board) {
 			continue
 		}
 		h := hearing{g, p, apiChart, "the server, with paperwork outstanding,", facts{band: a.Band}}
-		if a.Verb == Allergy {
+		if slices.Contains([]Verb{Allergy, Transfuse, Order}, a.Verb) {
 			if _, read := charts[a.Band]; !read {
 				charts[a.Band] = g.apiChart(a.Band)
 			}
-			shown := charts[a.Band].allergies()
-			h.weigh("an allergy", slices.Contains(shown, a.What), false, shown, a.What)
+			h.shows(charts[a.Band], a)
+		}
+		if a.Verb == Tourniquet && a.By != Outside { // the API's chart has no tasks
+			on, shown := slices.Contains(tourniquetsOn(p.recorded), a), slices.Contains(g.open(a.By, a.Band).tourniquets(), p.ids[a.N])
+			hearing{g, p, appChart, string(a.By), h.truth}.weigh("a tourniquet", shown == on, false, shown, on)
 		}
 		if showsInCare(a, p.recorded) {
 			h.view = apiBoard
 			h.weigh("in care", len(boards[""][a.Band]) > 0, false, false, true)
 		}
+	}
+}
+
+// shows weighs whether a chart has what one act left in force.
+func (h hearing) shows(c chart, a Act) {
+	recorded, id := h.story.recorded, h.story.ids[a.N]
+	switch a.Verb {
+	case Allergy:
+		h.weigh("an allergy", slices.Contains(c.allergies(), a.What), false, c.allergies(), a.What)
+	case Transfuse:
+		wrong := slices.Contains(hazardsOf(a, recorded), "mismatch")
+		grouped := slices.ContainsFunc(recorded, func(other Act) bool { return other.Verb == Register && other.Band == a.Band })
+		h.weigh("wrong blood", !wrong || !grouped || c.alerted("mismatch"), false, "no hazard", "a hazard")
+	case Order:
+		_, open := nextDose(a, recorded)
+		listed := slices.ContainsFunc(c.Orders, func(o shownOrder) bool { return o.ID == id && !o.Stopped })
+		h.weigh("an open order", listed || !open || !showsInCare(a, recorded), c.needsSorting(), "nothing", a.What)
 	}
 }
 

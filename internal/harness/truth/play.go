@@ -53,6 +53,8 @@ type Verdict struct {
 	// Plain stories were typed wholly in the app, with no outage and no slip. ToSort of them needed sorting at the end, and
 	// they had so many Alerts open.
 	Plain, ToSort, Alerts int
+	// Sorted is how many times staff answered To sort.
+	Sorted int
 }
 
 // Add takes in the verdict on other stories.
@@ -64,6 +66,7 @@ func (v *Verdict) Add(other Verdict) {
 	v.Plain += other.Plain
 	v.Alerts += other.Alerts
 	v.ToSort += other.ToSort
+	v.Sorted += other.Sorted
 }
 
 // Options change how stories are played.
@@ -145,7 +148,13 @@ func Play(t *testing.T, stories []Story, options Options) Verdict {
 		}
 		g.turn = lastTurn
 		g.judgeFiles()
+		g.countPlain(conditions)
+		g.sortOut()
 	})
+	return g.verdict
+}
+
+func (g *game) countPlain(conditions Conditions) {
 	for _, p := range g.stories {
 		if !p.Slips && len(conditions.Outages) == 0 && !slices.ContainsFunc(p.Acts, func(a Act) bool { return a.By == Outside }) {
 			g.verdict.Plain++
@@ -155,7 +164,6 @@ func Play(t *testing.T, stories []Story, options Options) Verdict {
 			}
 		}
 	}
-	return g.verdict
 }
 
 // warmCodec has the codec's shared compressors make their channels, which must not belong to any one synctest bubble.

@@ -208,6 +208,7 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	}
 	a.others.touch(entity)
 	a.touchLookalikes(entity, e)
+	a.board.touchBagsOf(entity)
 	if a.open.touch(entity, a.unlessOwn(e)) || entity.Type == pictureType {
 		a.version++
 	}

@@ -9,6 +9,8 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -130,4 +132,19 @@ func (b *board) stock() (keys []string) {
 	}
 	slices.Sort(keys)
 	return keys
+}
+
+// touchBagsOf has the units folded again that a label may be short for.
+func (b *board) touchBagsOf(label event.Entity) {
+	if record.TypeOf(label) != record.UnitType || !blood.IsLocal(label.Key) {
+		return
+	}
+	for entity, l := range b.Lines {
+		if l.Unit == nil {
+			continue
+		}
+		if short, has := l.Unit.ShortLabel(); has && clinic.AreKin(short, label) {
+			b.stale[entity] = true
+		}
+	}
 }

@@ -101,6 +101,9 @@ func (a *App) unitChart(q Query) UnitChart {
 	u, _ := a.site().Blood().Unit(q.Key)
 	a.open.take(q.Key, u.Chains, u.Timeline)
 	a.open.related = append(a.open.related, u.PatientChains...)
+	if short, has := u.ShortLabel(); has {
+		a.open.related = append(a.open.related, a.files().Kin(short)...)
+	}
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)
 	if len(u.Patients) > 1 && slices.ContainsFunc(u.PatientChains, a.files().Behind) {

@@ -9,7 +9,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/sorted"
 	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
@@ -96,7 +95,7 @@ func (f *follower) replace(made folded, now *moment) (parted []event.Entity, _ e
 		}
 	}
 	for chain := range made.read {
-		if f.bedside || record.TypeOf(chain) != f.entityType {
+		if f.bedside || !bands[bandOf(chain)] {
 			watching.Bands = append(watching.Bands, bandOf(chain))
 		}
 	}

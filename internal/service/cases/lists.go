@@ -186,6 +186,11 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 			continue
 		}
 		unit.Timeline = nil
+		if short, has := unit.ShortLabel(); has { // reading it has the row folded again when that gets a record
+			if _, err := site.Read(short); err != nil {
+				return nil, nil, err
+			}
+		}
 		row, err := encodeRow(unit, Row{Chains: chains, FitUntil: unit.FitUntil()})
 		if err != nil {
 			return nil, nil, err

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -89,7 +90,7 @@ func TestASendersFastClockPutsOffNoTask(t *testing.T) {
 	}
 	r.a.admit(r.b.refer("P"))
 	r.a.expect("tasks, back at the sender", len(r.a.chart("P").Open.Recorded), 2)
-	r.a.expect("alerts there", slices.Compact(r.a.alerts("P")), "[]")
+	r.a.expect("alerts there, whose clock is still ahead", r.a.alerts("P"), "[clock]")
 }
 
 func TestAFileThatAdmitsNobodySaysSo(t *testing.T) {
@@ -125,4 +126,29 @@ func TestAnUndecidedHazardOfBloodIsRaisedAtEachSiteUntilOneDecides(t *testing.T)
 	r.c.expect("alerts at a third site", r.c.alerts(r.send(r.b, "P", r.c)), "[mismatch]")
 	r.write(r.b, "P", "acknowledge", `{"alert":%q,"by":"Amina","decision":"no reaction"}`, r.b.chart("P").Alerts[1].ID)
 	r.c.expect("alerts there after a decision", r.c.alerts(r.send(r.b, "P", r.c)), "[]")
+}
+
+func TestASecondWristbandThatAnotherPhoneUsedMeanwhileIsRaised(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "T", "triage", `{"category":"red"}`)
+	r.write(r.a, "T P", "merge", `{"into":"P"}`)
+	intake := r.b.plan(r.file(r.a, "P"))
+	r.b.Offline(1)
+	r.write(r.b, "T", "register", `{"alias":"Unknown man","admit":true,"ward":"B"}`)
+	r.b.carryOut(intake, 1)
+	r.b.expect("raised", slices.Contains(r.b.alerts("T"), record.AlertReferral), true)
+}
+
+func TestASendersSlowClockIsRaisedWhereAnEarlierFileShowsIt(t *testing.T) {
+	for slow, alerts := range map[time.Duration][]string{0: nil, 3 * time.Hour: {record.AlertClock}} {
+		r, _ := newRegion(t)
+		out := r.file(r.a, "P")
+		r.wait(time.Hour)
+		r.b.Now = r.b.Now.Add(-slow)
+		r.b.admit(out)
+		r.b.Now = r.b.Now.Add(24 * time.Hour)
+		back := r.b.refer("P")
+		r.wait(slow + time.Hour)
+		r.a.expect("alerts", r.a.alerts(r.a.admit(back).Patient), alerts)
+	}
 }

@@ -33,6 +33,9 @@ type Letter struct {
 
 // A Cover is what a receiver reads before taking a referral in. It then stays on the chart, as a record.
 type Cover struct {
+	// Registration names the first of the wristband's own. If the sender had merged two people, the file is of that one.
+	Registration string `json:"registration,omitempty"`
+
 	Letter
 	Wristband string `json:"wristband"`
 	Name      string `json:"name"`
@@ -69,7 +72,7 @@ type Contents struct {
 	History []Line `json:"history"`
 	// Merged has all the patient's wristbands at the sender.
 	Merged []string `json:"merged,omitempty"`
-	// Former has those that they had at the sites that they came from.
+	// Former has those that they had at the sites that they came from, or before a split.
 	Former []string `json:"former,omitempty"`
 	// Amendments names the splits, and undone corrections and merges, that the sender had. A withdrawal by one of these that the
 	// file does not repeat has been undone.

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -54,6 +55,10 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	if err := g.addWithdrawals(); err != nil {
 		return Contents{}, err
 	}
+	g.balanced = map[event.ID]bool{}
+	for _, r := range g.ofThisStay() {
+		g.balanced[r.ID] = flowsheet.InBalance(r)
+	}
 	for _, r := range records {
 		if !g.current[r.ID] {
 			g.History = append(g.History, g.historyLine(r))
@@ -78,6 +83,7 @@ type gatherer struct {
 	offered   []drugs.Order
 	own       map[event.ID]*record.Record // the records that may travel
 	doubted   map[event.ID]bool           // those that may be another patient's
+	balanced  map[event.ID]bool           // those that count in this stay's fluid balance
 	current   map[event.ID]bool           // those that are in Current, and so not in History
 }
 
@@ -163,6 +169,12 @@ func (g *gatherer) addArrival() {
 	}
 	for _, r := range g.ofKind(record.KindRegister) {
 		g.Arrival.Saw = append(g.Arrival.Saw, cmp.Or(r.Origin(), g.id.origin(r.ID)))
+		if g.Cover.Registration == "" && r.Kind == record.KindRegister && r.Band() == record.KeyOf(g.Cover.Wristband) {
+			g.Cover.Registration = g.id.original(r)
+		}
+		if r.Refiled != "" {
+			g.Former = record.Head(appendNew(g.Former, r.WrittenKey(record.PatientType)), mostWristbands)
+		}
 	}
 }
 
@@ -188,6 +200,9 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	}
 	if r.Kind == record.KindTransfusion {
 		line.Body = g.withHazards(r)
+	}
+	if g.balanced[r.ID] && r.Kind != record.KindReferred {
+		line.Body = withField(line.Body, record.FieldBalanced, true)
 	}
 	if order := g.endedBy(r); order != nil {
 		line.Ends, line.Course = g.id.original(order), g.id.abroad(g.orders[order.ID].Course())

@@ -54,6 +54,7 @@ type Intake struct {
 	endedBySender map[string]bool // what the sender itself withdraws in this file
 	older         bool            // a newer file is here: its sender's, or that of a site which had this one
 	ahead         int64           // the least by which the sender's clock is plainly ahead, in milliseconds
+	behind        int64           // see slowBy
 	newest        bool            // neither that, nor this file itself
 }
 
@@ -89,8 +90,10 @@ func Plan(to Receiver, c Contents) (in Intake, err error) {
 	if record.InFuture(c.Cover.Made, to.Now) {
 		in.ahead = c.Cover.Made - to.Now
 	}
+	in.behind = c.slowBy(in.site, to.Now)
 	in.Patient, in.Notice = keyOfChart(in.chart), phrase.Join(" ", in.notice, phrase.When(in.older, phrase.Say("referral.older")),
-		phrase.When(!in.newest && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."))
+		phrase.When(!in.newest && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."),
+		phrase.When(in.behind != 0, clinic.ClockBehind(in.behind)+"."))
 	if !in.older {
 		for _, order := range c.Cover.Orders {
 			in.Offers = append(in.Offers, offerInWords(record.Draft(record.KindOrder, order.Body)))
@@ -100,6 +103,20 @@ func Plan(to Receiver, c Contents) (in Intake, err error) {
 	trial := in.run("", "", func(w event.Write) (event.ID, error) { return event.ID{}, w.Check() })
 	in.New = trial.lines
 	return in, trial.err
+}
+
+// slowBy is how many milliseconds of a file's journey may be only its sender's slow clock, or zero. The one sign of that is
+// a file of the receiver's own, which the sender took in before it was made.
+func (c Contents) slowBy(receiver siteID, now int64) (behind int64) {
+	for _, l := range c.History {
+		if l.Kind == record.KindReferralReceived && l.Site == "" && siteID(record.SiteOf(l.Origin)) == receiver {
+			behind = min(l.draft().Made()-l.At, now-c.Cover.Made)
+		}
+	}
+	if behind <= record.OnTime.Milliseconds() {
+		return 0
+	}
+	return behind
 }
 
 func (in *Intake) readCharts(site clinic.Site) error {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
@@ -146,22 +147,46 @@ func leadsFrom(p *clinic.Patient) (keys []string) {
 // people can have both one wristband number and one name. A record that either site has given to somebody else shows nothing.
 func (c Contents) recogniser(site siteID) func(*clinic.Patient) bool {
 	originals, moved := c.withdrawnAs(whyStruck), c.withdrawnAs(whyMoved)
+	registrations := map[string]bool{}
 	for _, l := range c.lines() {
+		if l.Kind == record.KindRegister {
+			registrations[l.Origin] = true
+		}
 		if !l.withdraws() {
 			originals[record.Original(l.Origin)] = true
 		}
 	}
+	var sent identity.Identity
+	sent.Update(c.Arrival.draft())
 	return func(p *clinic.Patient) bool {
-		if first := record.Head(record.History(p.Timeline).Of(record.KindRegister), 1); len(first) > 0 {
-			if opener := site.original(first[0]); moved[opener] && !originals[opener] {
-				return false
-			}
+		timeline := record.History(p.Timeline)
+		if owner := site.owner(timeline); moved[owner] && !originals[owner] {
+			return false
+		}
+		// A registration may have been struck to type it again, or because the wristband is another person's.
+		inBoth := func(r *record.Record) bool {
+			return r.Stands() && registrations[site.original(r)] && !isWithdrawal(r)
+		}
+		if identity.Strangers(sent, p.Identity) && !slices.ContainsFunc(timeline, inBoth) {
+			return false
 		}
 		return slices.ContainsFunc(p.Timeline, func(r *record.Record) bool {
 			disowned := r.Struck && r.Origin() != "" && !p.Withdrawn || r.Refiled != "" && r.Kind != record.KindRegister
 			return !disowned && !isWithdrawal(r) && originals[site.original(r)]
 		})
 	}
+}
+
+// owner names the registration of the person whom a chart was opened for. If a file opened it, its cover says.
+func (s siteID) owner(timeline record.History) string {
+	registrations, covers := timeline.Of(record.KindRegister), timeline.Of(record.KindReferralReceived)
+	switch {
+	case len(registrations) == 0:
+		return ""
+	case len(covers) > 0 && record.OfFile(registrations[0].Origin()):
+		return cmp.Or(covers[0].Field("registration"), s.original(registrations[0]))
+	}
+	return s.original(registrations[0])
 }
 
 // unused gives an empty chart whose wristband has a site's mark. No wristband of the receiver's own has one.

@@ -47,7 +47,11 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 		}
 	}
 	for _, twin := range in.twins {
-		w.writeOn(record.KindMerge, fields{"into": in.Patient, "by": carer, record.FieldOriginSite: c.Cover.From}, keyOfChart(twin), in.Patient)
+		body := fields{"into": in.Patient, "by": carer, record.FieldOriginSite: c.Cover.From}
+		if twin.Records == 0 {
+			body[record.FieldFirst] = true
+		}
+		w.writeOn(record.KindMerge, body, keyOfChart(twin), in.Patient)
 	}
 	if in.newest {
 		w.pointWearersHere(carer)
@@ -277,6 +281,7 @@ func (w *writer) writeCover(carer string) {
 	text, err := json.Marshal(cover)
 	w.err = errors.Join(w.err, err)
 	body := fields{record.FieldOrigin: w.contents.coverOrigin(), "by": carer, fieldChartLength: int64(w.contents.ChartLength)}
+	body[record.FieldBehind] = w.behind
 	body[fieldWristbands], body[record.FieldSaw] = w.contents.everWorn(), w.seenBySender()
 	for name, value := range gjson.ParseBytes(text).Map() {
 		body[name] = json.RawMessage(value.Raw)

@@ -106,6 +106,6 @@ func summarise(total truth.Verdict) {
 		fmt.Printf("%6d  %s, as in seeds %v\n", len(seeds[kind]), kind, seeds[kind][:min(len(seeds[kind]), seedsShown)])
 	}
 	fmt.Printf("%d of %d stories had a wrong answer that was not marked.\n", len(total.Findings), total.Stories)
-	fmt.Printf("%d of %d answers differed from the truth and were marked.\n", total.Doubted, total.Answers)
+	fmt.Printf("%d of %d answers differed from the truth and were marked. Staff answered To sort %d times.\n", total.Doubted, total.Answers, total.Sorted)
 	fmt.Printf("%d of %d stories in the app, with no outage and no slip, needed sorting. They ended with %d alerts.\n", total.ToSort, total.Plain, total.Alerts)
 }

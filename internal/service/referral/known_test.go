@@ -1,0 +1,28 @@
+package referral
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/harness/knownbug"
+)
+
+// No receiver can tell these stories from harmless ones. journal/bugs/N716-struck-task-stands-elsewhere.md says why.
+
+func TestAFirstFileFromASlowClockMakesNoDoseDueEarly(t *testing.T) {
+	r, _ := newRegion(t)
+	order := r.write(r.a, "P", "drug_order", `{"drug":"morphine","dose":"5 mg","every_h":4}`)
+	r.write(r.a, "P", "drug_dose", `{"order":%q}`, order)
+	file := r.file(r.a, "P")
+	r.wait(5 * time.Hour) // none of which has really passed
+	r.continueOffer(r.b, r.b.admit(file).Patient)
+	knownbug.Expect(t, "N716", !r.b.dueNow("P"), "a dose that was given minutes ago is due")
+}
+
+func TestAWristbandThatAnotherPhoneUsedMeanwhileIsNotShared(t *testing.T) {
+	r, _ := newRegion(t)
+	intake := r.b.plan(r.file(r.a, "P"))
+	r.b.Offline(1)
+	r.write(r.b, "P", "register", `{"alias":"Unknown man","admit":true,"ward":"B"}`)
+	knownbug.Expect(t, "N716", r.b.carryOut(intake, 1).Patient != "P", "the two patients have one chart, with an alert")
+}

@@ -1,0 +1,77 @@
+package referral
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/flowsheet"
+)
+
+func TestTwoPatientsWhomTheSenderHadMergedEachGetTheirOwnChart(t *testing.T) {
+	for _, into := range []string{"P", "Q"} { // whichever of them came first
+		for _, order := range [][]string{{"P", "Q"}, {"Q", "P"}} {
+			r, _ := newRegion(t)
+			r.write(r.a, "Q", "register", `{"name":"Sami","blood_group":"O+","admit":true,"ward":"A"}`)
+			merge := r.write(r.a, "P Q", "merge", `{"into":%q}`, into)
+			r.send(r.a, into, r.b)
+			r.write(r.a, "P Q", "correction", `{"target":%q}`, merge)
+			for _, key := range append(order, order...) {
+				at := r.send(r.a, key, r.b)
+				r.b.expect("the chart of "+key, []any{at == into, r.b.chart(at).Name}, []any{key == into, r.a.chart(key).Name})
+			}
+		}
+	}
+}
+
+func TestAPatientWhomTheSenderHasSplitOffKeepsTheirChart(t *testing.T) {
+	r, omar := newRegion(t)
+	r.send(r.a, "P", r.b)
+	r.write(r.a, "P", "register", `{"name":"Karim","age":"60","admit":true}`)
+	r.write(r.a, "P Q", "split", `{"into":"Q","records":[%q]}`, omar)
+	r.b.expect("Omar's chart", r.send(r.a, "Q", r.b), "P")
+	r.b.expect("their names", []string{r.b.chart(r.send(r.a, "P", r.b)).Name, r.b.chart("P").Name}, "[Karim Omar]")
+}
+
+func TestAWristbandThatTheSenderGaveToAnotherLeadsToAnotherChart(t *testing.T) {
+	for retyped, same := range map[string]bool{
+		`"name":"Jon Bakr","age":"70"`: false, `"name":"Jon Bakr","age":"30"`: false, `"alias":"Unknown boy","age":"5"`: false,
+		`"name":"Omaar","age":"30"`: true, `"name":"Omar","age":"3"`: true, `"name":"Omar Said"`: true,
+	} {
+		r, omar := newRegion(t)
+		r.write(r.a, "P", "note", `{"text":"seen"}`)
+		r.send(r.a, "P", r.b)
+		r.write(r.a, "P", "correction", `{"target":%q}`, omar)
+		r.write(r.a, "P", "register", `{"admit":true,%s}`, retyped)
+		back := r.file(r.b, "P")
+		r.b.expect(retyped+" goes on Omar's chart", r.send(r.a, "P", r.b) == "P", same)
+		r.a.expect("Omar goes on that of "+retyped, r.a.admit(back).Patient == "P", same)
+	}
+}
+
+func TestAStopThatIsDatedAheadIsRaisedOnlyIfTheOrderWouldOutlastIt(t *testing.T) {
+	for stoppedFirst, alerts := range map[bool]string{true: "[]", false: "[referral]"} {
+		r, _ := newRegion(t)
+		order := r.write(r.a, "P", "drug_order", `{"drug":"gentamicin","dose":"80 mg","every_h":8}`)
+		for _, stops := range []bool{stoppedFirst, !stoppedFirst} {
+			if stops {
+				r.write(r.a, "P", "drug_order", `{"stop":%q,"at":%d}`, order, r.a.Now.Add(48*time.Hour).UnixMilli())
+			} else {
+				r.continueOffer(r.b, r.send(r.a, "P", r.b))
+			}
+		}
+		r.b.expect("alerts", r.b.alerts(r.send(r.a, "P", r.b)), alerts)
+	}
+}
+
+func TestAFluidBalanceIsTheSameAtEachSite(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "P", "fluid_balance", `{"iv_ml":1000,"urine_ml":200}`)
+	r.write(r.a, "P", "surgery", `{"procedure":"laparotomy","blood_loss_ml":2500}`)
+	r.write(r.a, "P G1", "transfusion", `{"volume_ml":300}`)
+	r.write(r.a, "P G1", "transfusion", `{"volume_ml":100,"reaction":"fever"}`)
+	for _, way := range [][2]*hospital{{r.a, r.b}, {r.a, r.b}, {r.b, r.c}, {r.c, r.a}} {
+		to := way[1]
+		balance := flowsheet.Fluids(to.chart(r.send(way[0], "P", to)).LastStay.Records, to.Now.UnixMilli())[0]
+		to.expect("in and out", []float64{balance.In, balance.Out}, "[1100 2700]")
+	}
+}

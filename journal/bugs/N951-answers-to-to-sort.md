@@ -1,0 +1,13 @@
+# N951. A true answer to To sort leaves a wrong chart
+
+**Found by** the judge of clinical truth, once its staff answered To sort. About one answer in 25 left a wrong chart with no mark.
+
+| Seed | What was wrong | Cause | Fix |
+| --- | --- | --- | --- |
+| 42001602 | A patient whom an outside system had triaged went back to their old ward. | That system is in no ward. | The stay begins in the ward of whoever said that they are back. |
+| 42013588 | The new stay's balance lacked a drink. | To sort lists no fluids, and often no vital signs, so they stayed behind. | They follow the earliest care that staff filed. |
+| 42023124 | A patient who had left was in a third stay. | A clock put one move in doubt, and the button called it a new arrival, though its stay had one. | The button names that stay. |
+
+**Tests.** The stories with `filed` or `filing` in their names, in `TestStoriesThatOnceFailed`.
+
+**Cost.** None known.
