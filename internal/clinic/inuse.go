@@ -92,6 +92,7 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		sum, in := s.outline(p)
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
+			use.Unsettled = use.Unsettled || len(sum.ToSort) > 0 // a patient who may be back is in each ward that gives them care
 		}
 		alerting, err := blood.Review(in, p.Knowledge, p.History, p.Keys)
 		if err != nil {

@@ -7,7 +7,9 @@
 | 42001602 | A patient whom an outside system had triaged went back to their old ward. | That system is in no ward. | The stay begins in the ward of whoever said that they are back. |
 | 42013588 | The new stay's balance lacked a drink. | To sort lists no fluids, and often no vital signs, so they stayed behind. | They follow the earliest care that staff filed. |
 | 42023124 | A patient who had left was in a third stay. | A clock put one move in doubt, and the button called it a new arrival, though its stay had one. | The button names that stay. |
+| 13883779 | Records that were filed into the earlier stay went into the later. | The button names the stay's last discharge, which only restated it, and was dated near the return. | That discharge's own stay is used. |
+| 3021716 | Saying that a patient was back took them off the board. | A slow clock still dated the arrival before an outside system's discharge. | The answer outranks a doubted clock. |
 
-**Tests.** The stories with `filed` or `filing` in their names, in `TestStoriesThatOnceFailed`.
+**Tests.** Each of those stories is in `TestStoriesThatOnceFailed`.
 
 **Cost.** None known.

@@ -172,7 +172,7 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 			return c.after(arrival, discharge) || mayBeForgotten && (!namesOne || c.after(arrival, named))
 		}
 		return c.after(arrival, discharge) || c.knew(arrival, discharge) || named != nil && c.after(arrival, named) ||
-			c.names.filed[arrival] != nil && !c.knew(discharge, arrival)
+			c.names.filed[arrival] != nil && (!c.knew(discharge, arrival) || c.MayBeLater(arrival, discharge) && c.knew(c.names.filings[arrival.ID], discharge))
 	}
 	ended := slices.IndexFunc(arrivals, mayBeLater)
 	if ended < 0 {

@@ -80,7 +80,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 // that followed, so those must go with it.
 func (c *Chart) noteFirstFiled(periods []*Stay) {
 	for _, r := range c.history {
-		if c.names.filed[r] == nil || !showsPresence(r) || r.UncheckedTime() {
+		if c.names.filed[r] == nil || !showsPresence(r) {
 			continue
 		}
 		at, _ := c.periodOf(r, periods)
@@ -98,6 +98,9 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	named := c.names.named(r)
 	if _, bounds := c.bounds[r]; bounds || named == nil {
 		return c.periodByTime(r, periods)
+	}
+	if _, bounds := c.bounds[named]; !bounds && named.Kind == record.KindDischarge { // it only restates how an earlier stay ended
+		named = cmp.Or(c.names.named(named), named)
 	}
 	at, sure = c.periodByTime(named, periods)
 	if c.names.filed[r] != nil {
@@ -176,6 +179,9 @@ func (c *Chart) isPast(r, discharge *record.Record, next record.History) bool {
 	}
 	if len(next) == 0 || c.after(next[0], discharge) {
 		return false
+	}
+	if c.names.filed[next[0]] != nil && next[0].UncheckedTime() { // the discharge was not forgotten, if the return's clock was slow
+		return c.WroteAfter(r, next[0]) && !r.DoneEarlier()
 	}
 	return c.sinceArrival(r, next) && (c.typedAfter(r, discharge) || c.typedAfter(r, next[0]))
 }

@@ -31,10 +31,18 @@ func newTiming(h record.History, k record.Knowledge) timing {
 	return t
 }
 
+// precedes reports whether a record came before a discharge, by its edges or on its own phone, even if on another chart.
+func (t timing) precedes(r, discharge *record.Record) bool {
+	if discharge.Kind != record.KindDischarge || r.ByOutsider() {
+		return false
+	}
+	return t.precedents[discharge].Has(r) || r.ID.Phone == discharge.ID.Phone && discharge.Knew(r)
+}
+
 // typedAfter reports whether a record was written after another: by what the two authors had seen, or else by their clocks.
 func (t timing) typedAfter(r, other *record.Record) bool {
 	datedLater := max(r.Written(), r.CareTime()) > max(other.Written(), other.CareTime())
-	return t.WroteAfter(r, other) || datedLater && !t.WroteAfter(other, r) && !t.precedents[other].Has(r)
+	return t.WroteAfter(r, other) || datedLater && !t.WroteAfter(other, r) && !t.precedes(r, other)
 }
 
 // knew reports whether a record's author knew of another. An outside system is shown no chart, and is taken to know
@@ -105,7 +113,7 @@ func (t timing) dischargesClockMayHide(r, discharge *record.Record) bool {
 
 // existedBefore reports whether a record is known, with no clock, to have been written before a discharge.
 func (t timing) existedBefore(r, discharge *record.Record) bool {
-	return t.precedents[discharge].Has(r) || r.Position.Seq != 0 && discharge.Entry.Postdates(r.Entry)
+	return t.precedes(r, discharge) || r.Position.Seq != 0 && discharge.Entry.Postdates(r.Entry)
 }
 
 // mayBeUnseenAfter is MayBeLater, for the bounds of a stay. A discharge does not name each dose and set of vital signs,
@@ -114,7 +122,7 @@ func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
 	if t.ownClockMayHide(r, other) || t.dischargesClockMayHide(r, other) {
 		return true
 	}
-	if t.precedents[other].Has(r) && !other.DoneEarlier() {
+	if t.precedes(r, other) && !other.DoneEarlier() {
 		return false
 	}
 	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))

@@ -21,7 +21,7 @@ type Care interface {
 	Essential(kind string) bool
 	// Edition goes up whenever Essential comes to be true of more. A snapshot of an earlier edition may lack those entries.
 	Edition() int
-	// Routine reports whether an entry of a kind leaves a chart that is in use, and tied to no other, as it was: in use, and in its wards.
+	// Routine reports whether an entry of a kind leaves a chart that is in use, settled and tied to no other, as it was: in use, and in its wards.
 	Routine(kind string) bool
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
 	Attachment(kind string) bool
@@ -50,6 +50,8 @@ type Judge interface {
 type Use struct {
 	Charts []event.Entity
 	Wards  []string
+	// Unsettled says that even a routine entry may change the wards.
+	Unsettled bool
 }
 
 // A History is the site's at one moment.
@@ -131,7 +133,7 @@ func (t *Taker) Take(round Round, secret trust.Secret) (*List, error) {
 func (t *Taker) extend(e *event.Entry, stirred map[event.Entity]bool) {
 	for _, entity := range e.Entities {
 		c := t.chains[entity]
-		if c == nil || !t.care.Routine(e.Kind) || t.tied(entity) {
+		if c == nil || !t.care.Routine(e.Kind) || t.uses[entity].Unsettled || t.tied(entity) {
 			stirred[entity] = true
 		}
 		if c != nil {
