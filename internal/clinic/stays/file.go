@@ -25,6 +25,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 
 	c.isSettled = c.settled()
 	periods := c.divide()
+	c.noteFirstFiled(periods)
 	periodOf := make([]int, len(h))
 	for i, r := range h {
 		if r.Struck {
@@ -75,6 +76,20 @@ func File(h record.History, k record.Knowledge) *Chart {
 	return c
 }
 
+// noteFirstFiled finds when staff have said that the patient was back by. To sort does not list the vital signs and fluids
+// that followed, so those must go with it.
+func (c *Chart) noteFirstFiled(periods []*Stay) {
+	for _, r := range c.history {
+		if c.names.filed[r] == nil || !showsPresence(r) {
+			continue
+		}
+		at, _ := c.periodOf(r, periods)
+		if period := periods[at]; at > 0 && len(period.arrivals) > 0 && c.after(r, periods[at-1].Discharge) {
+			period.firstFiled = slices.MinFunc(record.History{r, cmp.Or(period.firstFiled, r)}, record.ByTimeOfCare)
+		}
+	}
+}
+
 // periodOf gives the index of the period that a record is in, and whether that is beyond doubt.
 func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) {
 	if len(periods) == 1 {
@@ -83,6 +98,9 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	named := c.names.named(r)
 	if _, bounds := c.bounds[r]; bounds || named == nil {
 		return c.periodByTime(r, periods)
+	}
+	if _, bounds := c.bounds[named]; !bounds && named.Kind == record.KindDischarge { // it only restates how an earlier stay ended
+		named = cmp.Or(c.names.named(named), named)
 	}
 	at, sure = c.periodByTime(named, periods)
 	if c.names.filed[r] != nil {
@@ -112,7 +130,8 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	}
 	period := periods[at]
 	present := (showsPresence(r) || bounds && r.Kind != record.KindDischarge) && !c.followsDeath(r)
-	if at > 0 && !c.sinceArrival(r, period.arrivals) {
+	sinceFiled := period.firstFiled != nil && r.CareTime() >= period.firstFiled.CareTime()
+	if at > 0 && !sinceFiled && !c.sinceArrival(r, period.arrivals) {
 		if !bounds && (!present || isVitals(r) && len(period.arrivals) > 0) {
 			return at - 1, true
 		}
@@ -160,6 +179,9 @@ func (c *Chart) isPast(r, discharge *record.Record, next record.History) bool {
 	}
 	if len(next) == 0 || c.after(next[0], discharge) {
 		return false
+	}
+	if c.names.filed[next[0]] != nil && next[0].UncheckedTime() { // the discharge was not forgotten, if the return's clock was slow
+		return c.WroteAfter(r, next[0]) && !r.DoneEarlier()
 	}
 	return c.sinceArrival(r, next) && (c.typedAfter(r, discharge) || c.typedAfter(r, next[0]))
 }
