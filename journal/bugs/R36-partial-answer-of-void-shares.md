@@ -10,4 +10,12 @@
 
 **Test.** `TestVoidSharesThatAnAnswerLeftOutAreAskedForAgain`.
 
-**Still open.** Symbols that the closing server has taken go with it, if it is lost. Passing them to a spare was not tried. `TestSharesThatAClosingServerTookOutliveIt` is expected to fail.
+**Still open.** Symbols that the closing server has taken go with it, if it is lost. They are of a page that was written off or void, and too few to give any record until a lost phone turns up.
+`TestSharesThatAClosingServerTookOutliveIt` is expected to fail.
+
+| Attempt | Outcome |
+| --- | --- |
+| Phones keep such shares | Built, and undone. Those phones never erase themselves, which is K37 again: six tests failed, with 16 to 94 KB left on phones that are leaving the site. |
+| Phones erase all but those shares | A retired phone deletes its key, so no server could ask for them. Two such phones could also still give up the page. |
+| The archive carries them | It is made and checked before the closing, and the symbols come after. |
+| Spares copy them | Not built. It would help only a site whose spare is still running, and N99 came of two servers each having some. |

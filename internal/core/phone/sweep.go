@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 )
 
 const (
@@ -73,6 +75,16 @@ func (p *Phone) sweepShare(it share.Item) {
 	default:
 		if _, known := p.roster.ServerOf(s.Proof.By); !known {
 			p.sweep.unjudged = append(p.sweep.unjudged, it)
+		} else if len(s.Proof.Checksums) == 0 {
+			p.addChecksums(s)
 		}
+	}
+}
+
+// addChecksums brings a proved share of 0.6.0 or earlier up to date, if the phone has the room.
+func (p *Phone) addChecksums(s share.Share) {
+	if growth := int64(s.Count() * share.ChecksumBytes); growth+bytesInShare <= p.free(event.Span{}) {
+		p.makeRoom(growth)
+		p.shares.Put(s.WithChecksums(roster.IDOf(p.id.Secret.Key())))
 	}
 }

@@ -86,3 +86,33 @@ func TestSharesOfPhotosAreSampled(t *testing.T) {
 		t.Fatal("no phone was asked for a symbol")
 	}
 }
+
+func TestAPhoneGivesItsOldSharesTheChecksumsThatAServerWould(t *testing.T) {
+	s := sharingSite(t, 0, 0)
+	disk := s.enrolOnDisks(6, onRequest)[0]
+	s.writePages(8)
+	s.settle()
+	s.unplug(s.phones[0])
+	shares, want := s.phones[0].Shares(), map[share.Block][]byte{}
+	for _, it := range slices.Clone(shares.Items()) {
+		old := must(shares.Read(it))
+		want[it.Block], old.Proof.Checksums = old.Proof.Checksums, nil
+		shares.Put(old)
+	}
+	spoil(s.phones[0])
+	want[shares.Items()[len(want)-1].Block] = nil // or its wrong symbols would pass for right ones
+	s.phones[0] = must(phone.Open(disk, phone.Config{SyncPeriod: onRequest.SyncPeriod, Random: s.random}))
+	for range 4 * len(want) {
+		s.now.Mono += 10 * time.Millisecond
+		s.phones[0].Drain(s.now)
+	}
+	shares = s.phones[0].Shares()
+	if len(want) < 2 || len(shares.Items()) != len(want) {
+		t.Fatalf("it has %d shares of %d", len(shares.Items()), len(want))
+	}
+	for _, it := range shares.Items() {
+		if got := must(shares.Read(it)).Proof.Checksums; !slices.Equal(got, want[it.Block]) {
+			t.Errorf("the share of %v has the checksums %x, not %x", it.Block, got, want[it.Block])
+		}
+	}
+}

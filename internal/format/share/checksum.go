@@ -31,6 +31,14 @@ func (s *Share) checksums(phone event.PhoneID) (sums []byte) {
 	return sums
 }
 
+// WithChecksums is for a share that has none, and has just been proved. They are not signed, so its phone can add them.
+func (s Share) WithChecksums(phone event.PhoneID) Share {
+	proof := *s.Proof
+	proof.Checksums = s.checksums(phone)
+	s.Proof = &proof
+	return s
+}
+
 // damaged names the doubted symbols that differ from their checksums. A share of release 0.6.0 or earlier has none.
 func (g Gathering) damaged() map[name]bool {
 	damaged := map[name]bool{}
