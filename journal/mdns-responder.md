@@ -23,5 +23,4 @@ Phones now find the replugged server 2 s after they start, against 1 s with the 
 ## What is left out
 
 The responder does not probe for its name, which is made from the device's key. It sends no unasked announcement and no goodbye, so
-every record lives for only 10 s. It speaks IPv4 alone, as the client always did. An adapter that goes and comes back between two
-checks, a second apart, with the same index and address, is not noticed.
+every record lives for only 10 s. It speaks IPv4 alone, as the client always did.

@@ -13,3 +13,6 @@
 **What failed, or was set aside.** Locking at once in an upgrade from 0.6.0 was not built: no phone has the secret yet, so the standby could not take over.
 
 **Cost.** Such a standby must be switched on a second time.
+
+**Open.** The same is so of one that is prepared before three phones have joined. `TestAStandbyThatIsPutAwayBeforeItsLeaderIsLockedKeepsNoKey` is expected to fail.
+A machine that is off cannot be changed, and one that locked itself sooner could need the kit when it is called on.

@@ -42,7 +42,7 @@ func (p past) end(s *site, first *server, phones []*phone, serveWith ...string) 
 			phones[i].awaitLog("msg=connected")
 		}
 	case kitChanged:
-		s.changeKit(first, phones[:2]...)
+		s.changeKit(first, phones...)
 		first.awaitLagging()
 		first.awaitOldKitShutOut()
 	case newlyFounded:

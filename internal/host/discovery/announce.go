@@ -59,12 +59,13 @@ type announcer struct {
 	generation uint64
 	networks   []network
 	sockets    []*net.UDPConn
+	joined     int  // as joinedOn gave when they were opened
 	failed     bool // a socket could not be opened, so the next check tries again
 }
 
 func (a *announcer) followNetworks() {
 	generation, networks := lan.Generation(), networksWith(a.instance.IP)
-	changed := generation != a.generation || !slices.Equal(networks, a.networks)
+	changed := generation != a.generation || !slices.Equal(networks, a.networks) || joinedOn(networks) < a.joined
 	if !changed && !a.failed {
 		return
 	}
@@ -84,6 +85,23 @@ func (a *announcer) followNetworks() {
 			return faces(on, networks, asker)
 		})
 	}
+	a.joined = joinedOn(networks)
+}
+
+// joinedOn counts the networks whose adapters are in the multicast group. Nothing else shows that one has gone and come back
+// between two checks.
+func joinedOn(networks []network) (n int) {
+	for _, on := range networks {
+		adapter, err := net.InterfaceByIndex(on.adapter)
+		if err != nil {
+			continue // Android does not say, and reports each change itself
+		}
+		groups, _ := adapter.MulticastAddrs()
+		if slices.ContainsFunc(groups, func(joined net.Addr) bool { return joined.String() == group.IP.String() }) {
+			n++
+		}
+	}
+	return n
 }
 
 func (a *announcer) closeSockets() (err error) {

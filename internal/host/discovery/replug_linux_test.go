@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -54,6 +55,14 @@ func TestAnAnnouncementOutlivesItsAdapter(t *testing.T) {
 
 	ip("link del lan0")
 	plug("192.0.2.2")
+	expect(Servers, "192.0.2.2:7443")
+
+	adapter, err := net.InterfaceByName("lan0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ip("link del lan0") // it comes back between two checks, and looks the same
+	ip(fmt.Sprintf("link add lan0 index %d type veth peer wifi0 index 99", adapter.Index), "addr add 192.0.2.2/24 dev lan0", "link set lan0 up", "link set wifi0 up")
 	expect(Servers, "192.0.2.2:7443")
 
 	ip("link del lan0")
