@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -55,6 +56,7 @@ func (p person) raiseReferred(in *record.Inbox, list *drugs.List) {
 	changedBySender(in, p.History)
 	usedMeanwhile(in, p.History)
 	linkedMeanwhile(in, p.History)
+	p.takenInApart(in)
 	sendersHazards(in, p.History)
 	ordersEndedBySender(in, p.History, list, withdrawnBySender(in, p.History))
 	for _, cover := range p.stays.Last().Records.Covers() {
@@ -63,6 +65,24 @@ func (p person) raiseReferred(in *record.Inbox, list *drugs.List) {
 		}
 		if behind := cover.Get(record.FieldBehind).Int(); behind > 0 && p.stays.Last().Discharge == nil {
 			in.Raise(record.AlertClock, ClockBehind(behind), record.History{cover}, Describe)
+		}
+	}
+}
+
+// MayBeOnePerson tells of another chart that a referral could not be told from.
+func MayBeOnePerson(key string) phrase.Phrase { return phrase.Label("alert.mayBeOnePerson", key) }
+
+// takenInApart raises each such chart once, until the two are merged.
+func (p person) takenInApart(in *record.Inbox) {
+	met := slices.Clone(p.Keys)
+	for _, cover := range p.Covers() {
+		for _, other := range record.Head(cover.Get(record.FieldMayBe).Array(), record.LeastReach) {
+			if !slices.Contains(met, other.Str) {
+				met = append(met, other.Str)
+				id := record.AlertID(record.AlertReferral, record.History{cover}) + ":" + other.Str
+				alert := record.Alert{ID: id, Kind: record.AlertReferral, Entity: in.Entity, Time: cover.Written(), Events: []event.ID{cover.ID}, Acknowledged: in.Acked[id]}
+				in.Add(alert, func() phrase.Phrase { return MayBeOnePerson(other.Str) + "." })
+			}
 		}
 	}
 }

@@ -152,3 +152,22 @@ func TestASendersSlowClockIsRaisedWhereAnEarlierFileShowsIt(t *testing.T) {
 		r.a.expect("alerts", r.a.alerts(r.a.admit(back).Patient), alerts)
 	}
 }
+
+func TestAFileDisputesADeathOnlyIfItTellsOfLaterCare(t *testing.T) {
+	for later, alerts := range map[[2]string]string{
+		{"note", `{"text":"late"}`}: "[]", {"discharge", `{"outcome":"transferred"}`}: "[]",
+		{"vitals", `{"pulse":80}`}: "[death]", {"surgery", `{"procedure":"laparotomy"}`}: "[death]",
+	} {
+		r, _ := newRegion(t)
+		r.write(r.a, "P", "triage", `{"category":"red"}`)
+		r.write(r.a, "P", "vitals", `{"pulse":140}`)
+		r.write(r.a, "P", "task", `{"task":"other","text":"dressing"}`)
+		r.send(r.a, "P", r.b)
+		r.write(r.a, "P", "drug_dose", `{"drug":"morphine","dose":"5 mg"}`)
+		r.write(r.b, "P", "discharge", `{"outcome":"died"}`)
+		r.wait(time.Hour)
+		r.write(r.a, "P", later[0], "%s", later[1])
+		p := r.b.chart(r.send(r.a, "P", r.b))
+		r.b.expect(later[0], []any{r.b.alerts("P"), p.Discharged, len(p.Doses)}, []any{alerts, "died", 1})
+	}
+}

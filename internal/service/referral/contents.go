@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -33,8 +34,12 @@ type Letter struct {
 
 // A Cover is what a receiver reads before taking a referral in. It then stays on the chart, as a record.
 type Cover struct {
-	// Registration names the first of the wristband's own. If the sender had merged two people, the file is of that one.
-	Registration string `json:"registration,omitempty"`
+	// Person names the patient's first registration, at whichever site. If the sender had merged two people, the file is of this one.
+	Person string `json:"referred_person,omitempty"`
+	// Unregistered names the registrations that were struck off their chart, at any site.
+	Unregistered []string `json:"unregistered,omitempty"`
+	// Others names those of the people whom a split or an undone merge has told them from.
+	Others []string `json:"others,omitempty"`
 
 	Letter
 	Wristband string `json:"wristband"`
@@ -138,9 +143,12 @@ func (c Cover) Says() phrase.Phrase {
 }
 
 // offerInWords puts one of a cover's Orders in words.
-func offerInWords(r *record.Record) phrase.Phrase {
+func offerInWords(r *record.Record, zone *time.Location) phrase.Phrase {
+	r.Zone = zone
+	order := drugs.ReadOrder(r)
 	state := phrase.Join(phrase.Colon, phrase.Label("referral.state", r.Field("state")), r.Field("reason"))
 	remarks := phrase.Join(phrase.Semicolon, state, phrase.When(r.Field(record.FieldDoubt) != "", phrase.Say("referral.doubted")),
 		phrase.Label("referral.passedOn", r.Field(record.FieldOriginSite)))
-	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(remarks))
+	return phrase.Join(" ", order.Summary(), phrase.When(order.StartsAt != order.Time, phrase.Label("order.from", r.Zoned(order.StartsAt))),
+		phrase.When(order.EndsAt != 0, phrase.Label("order.until", r.Zoned(order.EndsAt))), phrase.Bracketed(remarks))
 }

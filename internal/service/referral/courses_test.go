@@ -209,3 +209,33 @@ func TestAnOrderThatFHIRHasSinceEndedIsRaised(t *testing.T) {
 		r.b.expect(status, r.b.alerts(r.send(r.a, "P", r.b)), want)
 	}
 }
+
+func TestAnOrderOnHoldIsOfferedAndStaysOnHold(t *testing.T) {
+	r, _ := newRegion(t)
+	version := func(status string) {
+		r.write(r.a, "P", "drug_order", `{"resourceType":"MedicationRequest","id":"1","status":%q,"drug":"warfarin","dose":"5 mg","every_h":24}`, status)
+		r.send(r.a, "P", r.b)
+	}
+	version("draft")
+	r.b.expect("a draft's offer", offered(r.b.chart("P")), "[]")
+	version("on-hold")
+	offers := ReceivedBy(r.b.chart("P")).Offers
+	if len(offers) != 1 || !strings.Contains(english.Of(offers[0].Text), "on hold") {
+		t.Fatal("the offers are ", offers)
+	}
+	r.continueOffer(r.b, "P")
+	r.send(r.a, "P", r.b)
+	r.b.expect("on hold, due, and alerts", []any{r.b.chart("P").Orders[0].OnHold, r.b.dueNow("P"), r.b.alerts("P")}, "[true false []]")
+	r.c.expect("a third site's offer", offered(r.c.chart(r.send(r.b, "P", r.c))), "[warfarin]")
+	version("active")
+	r.b.expect("once it is resumed", []any{offered(r.b.chart("P")), r.b.alerts("P")}, "[[warfarin] [referral]]")
+}
+
+func TestAnOfferSaysWhenItsOrderEnds(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "P", "drug_order", `{"stop":%q,"at":%d}`, r.write(r.a, "P", "drug_order", gentamicin), r.a.Now.Add(48*time.Hour).UnixMilli())
+	in := r.b.admit(r.file(r.a, "P"))
+	for _, text := range []string{english.Of(in.Offers[0]), english.Of(ReceivedBy(r.b.chart("P")).Offers[0].Text)} {
+		r.b.expect(text, strings.Contains(text, "until"), true)
+	}
+}

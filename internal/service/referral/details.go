@@ -22,13 +22,13 @@ func (w *writer) arrive(ward string) {
 	line.Origin = fmt.Sprintf("%s@%d", line.Origin, w.Cover.Made)
 	registered := len(w.here.records.Of(record.KindRegister)) > 0
 	inCare := w.chart.InCare() && w.chart.Discharged == ""
-	if !w.here.origins[copyName{line.Origin, line.Kind}] && (!inCare || !registered) {
+	if !w.dead && !w.here.origins[copyName{line.Origin, line.Kind}] && (!inCare || !registered) {
 		body := w.asOwn(line)
 		if registered { // an arrival with other details would be taken for another person's
 			body = w.marks(line)
 			body["complaint"] = line.draft().Field("complaint")
 		}
-		body["admit"] = true
+		body["admit"], body[fieldPerson] = true, w.Cover.Person
 		if len(w.here.records) == 0 {
 			body[record.FieldFirst] = true
 		}
@@ -66,6 +66,7 @@ func (w *writer) changeDetails(line Line) {
 		}
 	}
 	if changed {
+		body[fieldPerson] = w.Cover.Person
 		w.write(record.KindRegister, body)
 	}
 }

@@ -87,12 +87,15 @@ func (g *gatherer) addDoses() {
 func (g *gatherer) addOrders() {
 	for _, o := range g.drugs.Orders() {
 		g.orders[o.ID] = o
-		if g.own[o.ID] == nil || !o.Open() || o.OnHold || g.hasEnded(o.Prescription) {
+		if g.own[o.ID] == nil || !o.Open() || o.OnHold && !isHeld(g.own[o.ID]) || g.hasEnded(o.Prescription) {
 			continue
 		}
 		body := fields{
 			"drug": o.Drug, "shape": o.Shape, "dose": o.Dose, "route": o.Route, "every_h": o.EveryH, "min_every_h": o.MinEveryH,
 			"max_daily": o.MaxDaily, "indication": o.Indication, "rate": cmp.Or(o.RunningRate, o.Rate), "end": o.EndsAt, "state": stateOf(o),
+		}
+		if o.OnHold {
+			body["status"] = onHold
 		}
 		if o.StartsAt > g.Cover.Made {
 			body["start"] = o.StartsAt
@@ -110,6 +113,13 @@ func (g *gatherer) addOrders() {
 		g.Cover.Orders, g.offered = append(g.Cover.Orders, line), append(g.offered, o)
 	}
 	g.passOnOffers()
+}
+
+const onHold = "on-hold"
+
+// isHeld tells an order that is on hold from a draft or a proposal, which was never ordered.
+func isHeld(order *record.Record) bool {
+	return order.Field("status") == onHold && drugs.IntentOf(order) == ""
 }
 
 // delaysOf gives an order's Delays. A dose that is only there to read delays nothing, though it may count at the receiver.
@@ -136,7 +146,7 @@ func (g *gatherer) endedBy(r *record.Record) *record.Record {
 		return g.own[r.Ref("stop")]
 	}
 	for _, pair := range record.Tail(g.versions, record.LeastReach) {
-		if now := g.orders[r.ID]; pair[1].ID == r.ID && (now.Stopped || now.OnHold || now.Text != g.orders[pair[0].ID].Text) {
+		if now := g.orders[r.ID]; pair[1].ID == r.ID && (now.Stopped || now.OnHold || isHeld(pair[0]) || now.Text != g.orders[pair[0].ID].Text) {
 			return g.own[pair[0].ID]
 		}
 	}
@@ -164,6 +174,8 @@ func (g *gatherer) passOnOffers() {
 // stateOf gives what whoever continues an order must know of it, as a case of the sentence "referral.state".
 func stateOf(o drugs.Order) string {
 	switch {
+	case o.OnHold:
+		return "held"
 	case o.Shape != drugs.Infusion && o.Withheld != nil:
 		return "withheld"
 	case o.Shape != drugs.Infusion:

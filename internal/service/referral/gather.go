@@ -46,15 +46,18 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	}
 	g.drugs, g.versions, g.orders = list, list.Versions(), map[event.ID]drugs.Order{}
 	g.addLetter()
+	others, err := relatives(site, p)
+	if err != nil {
+		return Contents{}, err
+	}
 	g.addArrival()
+	g.addPerson(others)
 	g.addAllergies(records)
 	g.addTriageAndTasks()
 	g.addOrders()
 	g.addDoses()
 	g.addMeasurements()
-	if err := g.addWithdrawals(); err != nil {
-		return Contents{}, err
-	}
+	g.addWithdrawals(others)
 	g.balanced = map[event.ID]bool{}
 	for _, r := range g.ofThisStay() {
 		g.balanced[r.ID] = flowsheet.InBalance(r)
@@ -169,11 +172,28 @@ func (g *gatherer) addArrival() {
 	}
 	for _, r := range g.ofKind(record.KindRegister) {
 		g.Arrival.Saw = append(g.Arrival.Saw, cmp.Or(r.Origin(), g.id.origin(r.ID)))
-		if g.Cover.Registration == "" && r.Kind == record.KindRegister && r.Band() == record.KeyOf(g.Cover.Wristband) {
-			g.Cover.Registration = g.id.original(r)
-		}
-		if r.Refiled != "" {
-			g.Former = record.Head(appendNew(g.Former, r.WrittenKey(record.PatientType)), mostWristbands)
+	}
+}
+
+// addPerson says whom the file is for, and on which other wristbands they were once registered.
+func (g *gatherer) addPerson(relatives []*clinic.Patient) {
+	l := g.id.likeness(g.patient, relatives)
+	g.Cover.Person, g.Cover.Unregistered, g.Cover.Others = l.self, l.unregistered, record.Tail(l.others, mostWristbands)
+	own, first := map[event.ID]bool{}, opener(g.patient)
+	for _, r := range g.patient.Timeline {
+		own[r.ID] = r.Kind == record.KindRegister || r == first
+	}
+	for _, p := range append(slices.Clone(relatives), g.patient) {
+		for _, r := range p.Timeline {
+			switch {
+			case r.Kind == record.KindSplit && slices.ContainsFunc(r.MovedRecords(), func(id event.ID) bool { return own[id] }):
+				from, into := r.Merged()
+				g.Former = record.Head(appendNew(g.Former, from, into), mostWristbands)
+			case own[r.ID] && r.Refiled != "":
+				g.Former = record.Head(appendNew(g.Former, r.WrittenKey(record.PatientType)), mostWristbands)
+			case r.Kind == record.KindRegister && p != g.patient && l.struck(g.id.person(r)):
+				g.Former = record.Head(appendNew(g.Former, p.Key), mostWristbands)
+			}
 		}
 	}
 }

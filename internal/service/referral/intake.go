@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -24,7 +25,7 @@ var currentFields = map[string][]string{
 	record.KindAllergy:  {"substance", "reaction", "severity", "note"},
 	record.KindTask:     {"task", "text", "due"},
 	record.KindDose:     {"drug", "dose", "route", "rate", "given", "reason", "order", "note", record.FieldShape},
-	record.KindOrder:    {"drug", "shape", "dose", "route", "every_h", "min_every_h", "max_daily", "indication", "rate", "start", "end"},
+	record.KindOrder:    {"drug", "shape", "dose", "route", "every_h", "min_every_h", "max_daily", "indication", "rate", "start", "end", "status"},
 }
 
 // isMeasurement reports whether a record only says what was measured. It then counts as the receiver's own, with all its fields.
@@ -55,6 +56,7 @@ type Intake struct {
 	older         bool            // a newer file is here: its sender's, or that of a site which had this one
 	ahead         int64           // the least by which the sender's clock is plainly ahead, in milliseconds
 	behind        int64           // see slowBy
+	dead          bool            // the patient has died here, and the file tells of no later care
 	newest        bool            // neither that, nor this file itself
 }
 
@@ -90,19 +92,30 @@ func Plan(to Receiver, c Contents) (in Intake, err error) {
 	if record.InFuture(c.Cover.Made, to.Now) {
 		in.ahead = c.Cover.Made - to.Now
 	}
+	in.dead = in.chart.Discharged == stays.OutcomeDied && !c.showsLifeAfter(in.chart.Stays[len(in.chart.Stays)-1].Left)
 	in.behind = c.slowBy(in.site, to.Now)
 	in.Patient, in.Notice = keyOfChart(in.chart), phrase.Join(" ", in.notice, phrase.When(in.older, phrase.Say("referral.older")),
-		phrase.When(!in.newest && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."),
+		phrase.When((!in.newest || in.dead) && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."),
 		phrase.When(in.behind != 0, clinic.ClockBehind(in.behind)+"."))
 	if !in.older {
 		for _, order := range c.Cover.Orders {
-			in.Offers = append(in.Offers, offerInWords(record.Draft(record.KindOrder, order.Body)))
+			in.Offers = append(in.Offers, offerInWords(record.Draft(record.KindOrder, order.Body), to.Site.Zone))
 		}
 	}
 	// Every write is tried beforehand, so that a file is taken in whole or not at all.
 	trial := in.run("", "", func(w event.Write) (event.ID, error) { return event.ID{}, w.Check() })
 	in.New = trial.lines
 	return in, trial.err
+}
+
+// showsLifeAfter reports whether a file has care, dated after a time, that nobody gives to the dead.
+func (c Contents) showsLifeAfter(at int64) bool {
+	return slices.ContainsFunc(c.lines(), func(l Line) bool { return l.At > at && !isTransfer(l) && stays.SuggestsLife(record.Site{}, l.draft()) })
+}
+
+// isTransfer reports whether a line says that the patient was sent on, which is often typed long after.
+func isTransfer(l Line) bool {
+	return l.Kind == record.KindDischarge && stays.OutcomeOf(l.draft()) == "transferred"
 }
 
 // slowBy is how many milliseconds of a file's journey may be only its sender's slow clock, or zero. The one sign of that is

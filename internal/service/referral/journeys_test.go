@@ -129,9 +129,15 @@ func TestTheSendersMergeLeavesOneChartAndItsUndoingIsRaised(t *testing.T) {
 		r.b.expect("the tag's chart", []any{len(p.Keys), len(p.Allergies), r.b.alerts("T")}, "[2 1 []]")
 
 		r.write(r.a, "P", "correction", `{"target":"%s"}`, merge)
-		r.send(r.a, "T", r.b)
-		r.b.expect("the other man's allergy is raised", slices.Contains(r.b.alerts("T"), record.AlertReferral), true)
-		r.b.expect("the other man goes on this chart", slices.Contains(p.Keys, r.send(r.a, "P", r.b)), false)
+		keeps, parts := "T", "P"
+		if bothSent { // the chart was Omar's before the tag's was merged into it
+			keeps, parts = parts, keeps
+		}
+		r.b.expect("one man stays on this chart", slices.Contains(p.Keys, r.send(r.a, keeps, r.b)), true)
+		r.b.expect("the other man's records are raised", slices.Contains(r.b.alerts("T"), record.AlertReferral), true)
+		apart := r.send(r.a, parts, r.b)
+		r.b.expect("the other man goes on this chart", slices.Contains(p.Keys, apart), false)
+		r.b.expect("his own is in dispute", r.b.alerts(apart), "[referral]")
 	}
 }
 

@@ -34,7 +34,7 @@ func ReceivedBy(p *clinic.Patient) *Received {
 	}
 	received := &Received{Text: clinic.Describe(cover), Complete: cover.Field("complete") == "true", Offers: []Offer{}}
 	for _, offer := range undecided(p) {
-		body, text := Line{Kind: record.KindOrder, Body: offer.Order.Body}.allowedFields(), offerInWords(offer.Order)
+		body, text := Line{Kind: record.KindOrder, Body: offer.Order.Body}.allowedFields(), offerInWords(offer.Order, cover.Zone)
 		if offer.Course != offer.Origin {
 			body[record.FieldCourse] = offer.Course
 		}

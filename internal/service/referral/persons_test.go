@@ -1,6 +1,8 @@
 package referral
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +37,7 @@ func TestAPatientWhomTheSenderHasSplitOffKeepsTheirChart(t *testing.T) {
 func TestAWristbandThatTheSenderGaveToAnotherLeadsToAnotherChart(t *testing.T) {
 	for retyped, same := range map[string]bool{
 		`"name":"Jon Bakr","age":"70"`: false, `"name":"Jon Bakr","age":"30"`: false, `"alias":"Unknown boy","age":"5"`: false,
+		`"alias":"Unknown man"`: false, `"name":"Omaima","age":"30"`: false, `"name":"Amar","age":"70"`: false,
 		`"name":"Omaar","age":"30"`: true, `"name":"Omar","age":"3"`: true, `"name":"Omar Said"`: true,
 	} {
 		r, omar := newRegion(t)
@@ -73,5 +76,63 @@ func TestAFluidBalanceIsTheSameAtEachSite(t *testing.T) {
 		to := way[1]
 		balance := flowsheet.Fluids(to.chart(r.send(way[0], "P", to)).LastStay.Records, to.Now.UnixMilli())[0]
 		to.expect("in and out", []float64{balance.In, balance.Out}, "[1100 2700]")
+	}
+}
+
+func TestADisputeOverWhoseChartItIsLastsUntilStaffMerge(t *testing.T) {
+	for _, intoNew := range []bool{false, true} {
+		r, omar := newRegion(t)
+		r.send(r.a, "P", r.b)
+		r.write(r.a, "P", "correction", `{"target":%q}`, omar)
+		r.write(r.a, "P", "register", `{"name":"Karim","admit":true}`)
+		r.send(r.a, "P", r.b)
+		apart := r.send(r.a, "P", r.b)
+		r.b.expect("the new chart's alert, and the old one's task", []any{r.b.alerts(apart), r.b.chart("P").Open.Recorded[0].Text}, []any{"[referral]", apart})
+		into := map[bool]string{false: "P", true: apart}[intoNew]
+		r.write(r.b, "P "+apart, "merge", `{"into":%q}`, into)
+		r.b.expect("the next file's chart, and its alerts", []any{r.send(r.a, "P", r.b), strings.Contains(fmt.Sprint(r.b.chart(into).Alerts), "mayBeOnePerson")}, []any{into, false})
+	}
+}
+
+func TestAPatientWhoIsNamedAndRenamedKeepsOneChart(t *testing.T) {
+	for _, first := range [][2]string{{"triage", `{"category":"red"}`}, {"register", `{"admit":true}`}, {"register", `{"admit":true,"alias":"Unknown man"}`}} {
+		r, _ := newRegion(t)
+		r.write(r.a, "T", first[0], "%s", first[1])
+		for _, name := range []string{"Karim", "Jon", "Sami", ""} {
+			r.b.expect(first[1], []string{r.send(r.a, "T", r.b), r.send(r.b, "T", r.c), r.send(r.c, "T", r.a)}, "[T T T]")
+			r.write(r.a, "T", "register", `{"name":%q}`, name)
+		}
+	}
+}
+
+func TestAnUnregisteredPatientWhoseFirstRecordIsCorrectedKeepsOneChart(t *testing.T) {
+	r, _ := newRegion(t)
+	slip := r.write(r.a, "T", "triage", `{"category":"red"}`)
+	r.write(r.a, "T", "allergy", `{"substance":"latex"}`)
+	r.send(r.a, "T", r.b)
+	r.write(r.a, "T", "correction", `{"target":%q}`, slip)
+	r.b.expect("the charts", []string{r.send(r.a, "T", r.b), r.send(r.b, "T", r.a)}, "[T T]")
+}
+
+func TestAPatientWhoIsRegisteredAgainOnTheRightWristbandKeepsTheirChart(t *testing.T) {
+	r, omar := newRegion(t)
+	allergy := r.write(r.a, "P", "allergy", `{"substance":"latex"}`)
+	r.send(r.a, "P", r.b)
+	r.write(r.a, "P", "correction", `{"target":%q}`, omar)
+	r.write(r.a, "Q", "register", `{"name":"Omar","age":"30","admit":true}`)
+	r.write(r.a, "P Q", "split", `{"into":"Q","records":[%q]}`, allergy)
+	r.write(r.a, "P", "register", `{"name":"Jon","age":"70","admit":true}`)
+	r.b.expect("the charts", []string{r.send(r.b, "P", r.a), r.send(r.a, "Q", r.b)}, "[Q P]")
+}
+
+func TestAFileMergesNoChartsWithUnlikeNames(t *testing.T) {
+	for _, into := range []string{"P", "Q"} {
+		r, _ := newRegion(t)
+		r.write(r.a, "Q", "register", `{"name":"Sami","admit":true,"ward":"A"}`)
+		r.send(r.a, "P", r.b)
+		r.send(r.a, "Q", r.b)
+		r.write(r.a, "P Q", "merge", `{"into":%q}`, into)
+		r.write(r.a, into, "register", `{"name":"Sami"}`)
+		r.b.expect("the file's chart, and where the two lead", []string{r.send(r.a, into, r.b), keyOfChart(r.b.chart("P")), keyOfChart(r.b.chart("Q"))}, []string{into, "P", "Q"})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -16,7 +17,7 @@ const (
 
 // addWithdrawals names each record that a correction, a later version, a split or the undoing of a merge has taken off the chart, since an
 // earlier file may have brought it. Nothing of what it said travels.
-func (g *gatherer) addWithdrawals() error {
+func (g *gatherer) addWithdrawals(others []*clinic.Patient) {
 	timeline := record.History(g.patient.Timeline)
 	here, named := newIndex(g.id, timeline), map[string]bool{}
 	withdraw := func(ends string, by event.ID, why string) {
@@ -55,7 +56,6 @@ func (g *gatherer) addWithdrawals() error {
 			takenOff(r, by.ID, whyStruck)
 		}
 	}
-	others, err := relatives(g.site, g.patient)
 	for _, other := range others {
 		parting := lastUndoneTie(timeline, other.Keys)
 		for _, r := range other.Timeline {
@@ -70,7 +70,6 @@ func (g *gatherer) addWithdrawals() error {
 	for _, id := range slices.SortedFunc(maps.Keys(moved), event.ID.Compare) { // those that this machine does not hold
 		withdraw(g.id.origin(id), moved[id], whyMoved)
 	}
-	return err
 }
 
 // lastUndoneTie gives a chart's last merge or split with one of some wristbands that has been undone, or nil.

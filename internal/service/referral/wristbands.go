@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
@@ -21,6 +20,7 @@ type placing struct {
 	chart   *clinic.Patient
 	twins   []*clinic.Patient // other charts of the same patient, and unused wristbands of theirs, to be merged into it
 	wearers []*clinic.Patient // charts in care that one of the patient's wristbands opens, and that stay apart
+	doubted []string          // the wristbands of charts that may be the patient's, and that stay apart
 	notice  phrase.Phrase     // why the chart has not the sender's wristband
 }
 
@@ -28,7 +28,7 @@ func keyOfChart(p *clinic.Patient) string { return cmp.Or(p.MergedInto, p.Key) }
 
 // place finds the patient's chart, or else an unused wristband for them.
 func (to Receiver) place(c Contents) (at placing, _ error) {
-	theirs, others, err := to.search(c)
+	theirs, doubted, strangers, err := to.search(c)
 	if err != nil {
 		return at, err
 	}
@@ -40,16 +40,7 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 	switch {
 	case len(theirs) > 0:
 		at.chart = theirs[max(slices.IndexFunc(theirs, (*clinic.Patient).InCare), 0)]
-		if parted(at.chart, theirs[0]) {
-			at.chart = theirs[0]
-		}
-		for _, twin := range theirs {
-			if parted(at.chart, twin) {
-				others = append(others, twin)
-			} else if twin != at.chart {
-				at.twins = append(at.twins, twin)
-			}
-		}
+		at.twins = slices.DeleteFunc(slices.Clone(theirs), func(p *clinic.Patient) bool { return p == at.chart })
 		at.notice = phrase.When(keyOfChart(at.chart) != worn.Key, phrase.Say("referral.knownAs", "ours", keyOfChart(at.chart)))
 	case free:
 		at.chart = worn
@@ -65,7 +56,12 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 	wears := func(key string) bool {
 		return slices.ContainsFunc(c.worn(), func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
 	}
-	at.wearers = slices.DeleteFunc(others, func(p *clinic.Patient) bool { return !p.InCare() || !slices.ContainsFunc(p.Keys, wears) })
+	for _, p := range doubted {
+		at.doubted = append(at.doubted, p.Key)
+		at.notice = phrase.Join(" ", at.notice, phrase.When(len(theirs) == 0, clinic.MayBeOnePerson(p.Key)+"."))
+	}
+	strangers = slices.DeleteFunc(strangers, func(p *clinic.Patient) bool { return !slices.ContainsFunc(p.Keys, wears) })
+	at.wearers = slices.DeleteFunc(append(strangers, doubted...), func(p *clinic.Patient) bool { return !p.InCare() })
 	links, err := to.links(c, append(slices.Clone(at.twins), at.chart))
 	at.twins = append(at.twins, links...)
 	return at, err
@@ -85,7 +81,7 @@ func (to Receiver) links(c Contents, charts []*clinic.Patient) (links []*clinic.
 	}
 	worn, home := c.worn(), c.home()
 	for _, key := range c.everWorn() {
-		for _, link := range []string{key, marked(unmarked(key), home)} {
+		for _, link := range append([]string{key}, spares(marked(unmarked(key), home))...) {
 			if linked[record.KeyOf(link)] {
 				break
 			}
@@ -109,25 +105,38 @@ func parted(a, b *clinic.Patient) bool {
 }
 
 // search reads the charts that could be the patient's, and those that they lead to.
-func (to Receiver) search(c Contents) (theirs, others []*clinic.Patient, _ error) {
-	isTheirs := c.recogniser(idOf(to.Key))
+func (to Receiver) search(c Contents) (theirs, doubted, strangers []*clinic.Patient, _ error) {
+	found, file := map[verdict][]*clinic.Patient{}, c.likeness()
+	likenesses := map[*clinic.Patient]likeness{}
 	keys, met := c.Wristbands(), map[string]bool{}
 	for i := 0; i < len(keys) && i < 2*mostWristbands; i++ { // the list grows
 		p, err := to.Site.Patient(keys[i])
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
+		}
+		if p.Records > 0 {
+			keys = appendNew(keys, record.Head(spares(keys[i]), 2)...)
 		}
 		if band := record.KeyOf(keyOfChart(p)); p.Records > 0 && !met[band] {
 			met[band] = true
-			if isTheirs(p) {
-				theirs = append(theirs, p)
-			} else {
-				others = append(others, p)
+			others, err := relatives(to.Site, p)
+			if err != nil {
+				return nil, nil, nil, err
 			}
+			likenesses[p] = idOf(to.Key).likeness(p, others)
+			v := compare(file, likenesses[p])
+			found[v] = append(found[v], p)
 			keys = appendNew(keys, leadsFrom(p)...)
 		}
 	}
-	return theirs, others, nil
+	for _, p := range slices.Concat(found[identical], found[joined]) { // a file from before two people were told apart fits both
+		if slices.ContainsFunc(theirs, func(own *clinic.Patient) bool { return parted(own, p) || toldApart(likenesses[own], likenesses[p]) }) {
+			found[disputed] = append(found[disputed], p)
+		} else {
+			theirs = append(theirs, p)
+		}
+	}
+	return theirs, found[disputed], found[unrelated], nil
 }
 
 // leadsFrom gives the wristbands that a chart's splits and tasks name.
@@ -136,57 +145,11 @@ func leadsFrom(p *clinic.Patient) (keys []string) {
 		keys = append(keys, chain.Key)
 	}
 	for _, r := range record.History(p.Timeline).Of(record.KindTask) {
-		if key := r.Field("text"); tasks.KindOf(r) == tasks.Referral && unmarked(key) != key {
+		if key := r.Field("text"); tasks.KindOf(r) == tasks.Referral && (unmarked(key) != key || r.Made() != 0) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
-}
-
-// recogniser gives a test of whether a chart is that of a file's patient. It is only if the two share a record, since two
-// people can have both one wristband number and one name. A record that either site has given to somebody else shows nothing.
-func (c Contents) recogniser(site siteID) func(*clinic.Patient) bool {
-	originals, moved := c.withdrawnAs(whyStruck), c.withdrawnAs(whyMoved)
-	registrations := map[string]bool{}
-	for _, l := range c.lines() {
-		if l.Kind == record.KindRegister {
-			registrations[l.Origin] = true
-		}
-		if !l.withdraws() {
-			originals[record.Original(l.Origin)] = true
-		}
-	}
-	var sent identity.Identity
-	sent.Update(c.Arrival.draft())
-	return func(p *clinic.Patient) bool {
-		timeline := record.History(p.Timeline)
-		if owner := site.owner(timeline); moved[owner] && !originals[owner] {
-			return false
-		}
-		// A registration may have been struck to type it again, or because the wristband is another person's.
-		inBoth := func(r *record.Record) bool {
-			return r.Stands() && registrations[site.original(r)] && !isWithdrawal(r)
-		}
-		if identity.Strangers(sent, p.Identity) && !slices.ContainsFunc(timeline, inBoth) {
-			return false
-		}
-		return slices.ContainsFunc(p.Timeline, func(r *record.Record) bool {
-			disowned := r.Struck && r.Origin() != "" && !p.Withdrawn || r.Refiled != "" && r.Kind != record.KindRegister
-			return !disowned && !isWithdrawal(r) && originals[site.original(r)]
-		})
-	}
-}
-
-// owner names the registration of the person whom a chart was opened for. If a file opened it, its cover says.
-func (s siteID) owner(timeline record.History) string {
-	registrations, covers := timeline.Of(record.KindRegister), timeline.Of(record.KindReferralReceived)
-	switch {
-	case len(registrations) == 0:
-		return ""
-	case len(covers) > 0 && record.OfFile(registrations[0].Origin()):
-		return cmp.Or(covers[0].Field("registration"), s.original(registrations[0]))
-	}
-	return s.original(registrations[0])
 }
 
 // unused gives an empty chart whose wristband has a site's mark. No wristband of the receiver's own has one.
@@ -255,8 +218,21 @@ func (c Contents) home() string {
 }
 
 func (c Contents) spareWristbands() []string {
-	key := marked(unmarked(c.Cover.Wristband), c.home())
-	return []string{key, key + "2", key + "3"}
+	return spares(marked(unmarked(c.Cover.Wristband), c.home()))
+}
+
+// spares gives a wristband that has a mark, and then those that are tried in turn if it is in use.
+func spares(key string) []string {
+	keys := []string{key}
+	if key != unmarked(key) {
+		first := key[:strings.LastIndex(key, "-R")+len("-R0000")]
+		for _, serial := range "23456789ABCDEF" {
+			if next := first + string(serial); next > key {
+				keys = append(keys, next)
+			}
+		}
+	}
+	return keys
 }
 
 // Wristbands gives the keys that the patient may have at the receiver, the likeliest first: each of their own, without
@@ -276,7 +252,7 @@ func (c Contents) Wristbands() []string {
 			keys = append(keys, marked(key, site))
 		}
 	}
-	return appendNew(nil, append(keys[:min(len(keys), mostWristbands)], c.spareWristbands()...)...)
+	return appendNew(nil, append(keys[:min(len(keys), mostWristbands)], record.Head(c.spareWristbands(), 3)...)...)
 }
 
 func appendNew(list []string, more ...string) []string {

@@ -181,7 +181,7 @@ func (w *writer) takeCurrent(l Line) {
 	body[record.FieldOrigin] = w.unusedOrigin(l)
 	ended := slices.IndexFunc(w.chart.Stays, func(s stays.Summary) bool { return l.At <= s.Left })
 	switch {
-	case l.Kind == record.KindTriage && ended >= 0:
+	case l.Kind == record.KindTriage && ended >= 0 && !w.dead:
 		delete(body, "at") // the patient is back with the triage that they left with, and it is this stay's too
 	case l.Kind == record.KindTriage:
 		for _, r := range w.triages() {
@@ -206,7 +206,9 @@ func (w *writer) takeCurrent(l Line) {
 }
 
 func (w *writer) inPresentStay(r *record.Record) bool {
-	has := func(p *clinic.Patient) bool { return p.Discharged == "" && slices.Contains(p.LastStay.Records, r) }
+	has := func(p *clinic.Patient) bool {
+		return (p.Discharged == "" || w.dead) && slices.Contains(p.LastStay.Records, r)
+	}
 	return has(w.chart) || slices.ContainsFunc(w.twins, has)
 }
 
@@ -282,6 +284,9 @@ func (w *writer) writeCover(carer string) {
 	w.err = errors.Join(w.err, err)
 	body := fields{record.FieldOrigin: w.contents.coverOrigin(), "by": carer, fieldChartLength: int64(w.contents.ChartLength)}
 	body[record.FieldBehind] = w.behind
+	if len(w.doubted) > 0 {
+		body[record.FieldMayBe] = w.doubted
+	}
 	body[fieldWristbands], body[record.FieldSaw] = w.contents.everWorn(), w.seenBySender()
 	for name, value := range gjson.ParseBytes(text).Map() {
 		body[name] = json.RawMessage(value.Raw)

@@ -1,0 +1,218 @@
+package referral
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/record"
+)
+
+// This file decides whether a file and a chart are of one person. Only a registration that both have can show that: two people
+// can have one wristband number and one name, and care can be typed on the wrong chart.
+
+// A verdict says how surely a chart is that of a file's patient.
+type verdict int
+
+const (
+	unrelated verdict = iota
+	disputed          // the evidence is mixed, so staff must decide
+	joined            // somebody has taken the two people for one, and nothing says otherwise
+	identical         // both were opened for one registration
+)
+
+// A likeness is what a file or a chart says of whose it is. It names records by their originals.
+type likeness struct {
+	identity.Identity
+	self          string          // the registration of the person whom it is for
+	registrations []string        // all that it knows of, from merged wristbands and other sites too
+	unregistered  []string        // those that a site has struck
+	others        []string        // those of the people whom a site has told this one from
+	moved         map[string]bool // the records that a file has withdrawn as another person's
+	stands        map[string]bool // whether each record that it knows of does
+
+	// These are a chart's alone.
+	described []string // the persons whose details were written on it
+	settled   []string // those who were taken in apart from it, and whom staff then merged with it
+}
+
+// compare weighs a file against a chart.
+func compare(file, chart likeness) verdict {
+	joinedIf := func(sure bool) verdict {
+		if sure {
+			return joined
+		}
+		return disputed
+	}
+	switch {
+	case !slices.ContainsFunc(file.registrations, chart.knows) && !slices.ContainsFunc(chart.registrations, file.knows):
+		return unrelated
+	case file.self == chart.self && !file.struck(file.self) && !chart.struck(chart.self):
+		return identical
+	case slices.Contains(chart.settled, file.self) && !chart.struck(file.self):
+		return joined
+	case file.denies(chart.self) || slices.ContainsFunc(chart.described, file.denies) || chart.denies(file.self):
+		return disputed
+	case slices.Contains(chart.described, file.self) && !file.struck(file.self):
+		return joined
+	case toldApart(file, chart):
+		return disputed
+	case chart.self == "": // it is all struck, and nobody has had the wristband since
+		return joinedIf(chart.knows(file.self))
+	case file.replaces(chart) || chart.replaces(file):
+		return joinedIf(identity.Retyped(file.Identity, chart.Identity))
+	}
+	shared := func(name string) bool { return file.stands[name] && chart.stands[name] }
+	return joinedIf(slices.ContainsFunc(slices.Concat(file.registrations, chart.registrations), shared))
+}
+
+// toldApart reports whether two have unlike names, or either has a registration that the other knows to be somebody else's.
+func toldApart(a, b likeness) bool {
+	return identity.UnlikeNames(a.Name, b.Name) || slices.ContainsFunc(a.registrations, b.denies) || slices.ContainsFunc(b.registrations, a.denies)
+}
+
+func (l *likeness) denies(name string) bool { return l.moved[name] || slices.Contains(l.others, name) }
+
+func (l *likeness) add(name, kind string, stands bool) {
+	l.stands[name] = l.stands[name] || stands
+	if kind == record.KindRegister {
+		l.registrations = append(l.registrations, name)
+	}
+}
+
+func (l *likeness) unregister(names ...string) {
+	for _, name := range names {
+		l.add(name, record.KindRegister, false)
+		l.unregistered = record.Head(appendNew(l.unregistered, name), mostWristbands)
+	}
+}
+
+func (l *likeness) knows(name string) bool {
+	_, known := l.stands[name]
+	return known
+}
+
+func (l *likeness) struck(name string) bool { return slices.Contains(l.unregistered, name) }
+
+// replaces reports whether one has struck a registration of the other's. That may have been to type it again, or because
+// the wristband is another person's.
+func (l *likeness) replaces(other likeness) bool {
+	return slices.ContainsFunc(other.registrations, l.struck) || l.knows(other.self) && !l.stands[other.self]
+}
+
+// likeness reads a file. One of 0.7.0 or earlier names no person, so the record that began its stay stands for them.
+func (c Contents) likeness() likeness {
+	l := likeness{self: cmp.Or(c.Cover.Person, record.Original(c.Arrival.Origin)), stands: map[string]bool{}}
+	l.Update(c.Arrival.draft())
+	l.add(l.self, record.KindRegister, true)
+	l.unregister(c.Cover.Unregistered...)
+	l.others, l.moved = c.Cover.Others, c.withdrawnAs(whyMoved)
+	for name := range c.withdrawnAs(whyStruck) {
+		l.add(name, "", false)
+	}
+	for _, line := range slices.Concat(c.Current, c.History) {
+		if !line.withdraws() {
+			l.add(cmp.Or(line.draft().Field(fieldPerson), record.Original(line.Origin)), line.Kind, true)
+		}
+	}
+	return l
+}
+
+// fieldPerson is where a file's cover, and each registration that it writes, keep its Person.
+const fieldPerson = "referred_person"
+
+// person is original, but gives a file's Person for its cover and its registrations.
+func (s siteID) person(r *record.Record) string {
+	return cmp.Or(cmp.Or(r.Referred(), r).Field(fieldPerson), s.original(r))
+}
+
+// likeness reads a chart, beside those of its relatives.
+func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likeness {
+	l, first := likeness{Identity: p.Identity, stands: map[string]bool{}, moved: map[string]bool{}}, opener(p)
+	if first != nil {
+		l.self = s.person(first)
+		l.add(l.self, record.KindRegister, true)
+	}
+	for _, r := range p.Timeline {
+		name, inner := s.person(r), cmp.Or(r.Referred(), r)
+		if !isWithdrawal(r) {
+			l.add(name, inner.Kind, !r.Struck)
+		} else if r.Stands() && inner.Field("why") == whyMoved {
+			l.moved[name] = true
+		}
+		switch describes := inner.Kind == record.KindRegister && (identity.Describes(inner) || inner.Field(record.FieldFirst) != ""); {
+		case describes && r == inner && !r.Struck:
+			l.described = append(l.described, name)
+		case describes && r == inner && !slices.Contains(l.described, name): // or else it is struck as a repeat
+			l.unregister(name)
+		case describes && len(l.unregistered) > 0 && len(l.described) == 0: // it came with an arrival that is struck
+			l.unregister(name)
+		case r.Kind == record.KindReferralReceived && r.Stands():
+			l.unregister(texts(r, "unregistered")...)
+			l.others = record.Tail(appendNew(l.others, texts(r, "others")...), mostWristbands)
+			if slices.ContainsFunc(texts(r, record.FieldMayBe), func(key string) bool { return slices.Contains(p.Keys, key) }) {
+				l.settled = append(l.settled, name)
+			}
+		}
+	}
+	for _, other := range relatives {
+		s.addRelative(&l, other)
+	}
+	return l
+}
+
+// addRelative notes whom staff have told a patient from, and the registration that they had on that wristband, if any.
+func (s siteID) addRelative(l *likeness, other *clinic.Patient) {
+	for _, r := range other.Timeline {
+		if r.Kind != record.KindRegister || !identity.Describes(r) {
+			continue
+		}
+		var was identity.Identity
+		if was.Update(r); r.Struck && identity.Retyped(was, l.Identity) && !identity.Retyped(was, other.Identity) {
+			l.unregister(s.person(r))
+		} else {
+			l.others = appendNew(l.others, s.person(r))
+		}
+	}
+}
+
+func texts(r *record.Record, field string) (all []string) {
+	for _, item := range record.Head(r.Get(field).Array(), mostWristbands) {
+		all = append(all, item.Str)
+	}
+	return all
+}
+
+// opener gives the first registration that describes somebody, of the wristband that the others were merged into, or else of
+// the nearest to it. A chart that describes nobody has its first record instead, and one that is all struck has nil.
+func opener(p *clinic.Patient) *record.Record {
+	timeline := record.History(p.Timeline)
+	described := slices.DeleteFunc(timeline.Of(record.KindRegister), func(r *record.Record) bool { return !identity.Describes(r) })
+	bands, merges := []string{record.KeyOf(keyOfChart(p))}, timeline.Of(record.KindMerge)
+	for i := 0; i < len(bands) && i < mostWristbands; i++ { // the list grows
+		if own := slices.IndexFunc(described, func(r *record.Record) bool { return r.Band() == bands[i] }); own >= 0 {
+			return described[own]
+		}
+		for _, merge := range merges {
+			if from, into := merge.Merged(); record.KeyOf(into) == bands[i] {
+				bands = appendNew(bands, record.KeyOf(from))
+			}
+		}
+	}
+	return firstOfCare(slices.Concat(described, timeline))
+}
+
+// firstOfCare gives the first record since the chart was last left with none that stood. It may since have been corrected.
+func firstOfCare(timeline record.History) (first *record.Record) {
+	for _, r := range timeline {
+		if r.Kind == record.KindCorrection {
+			first = nil
+		} else if r.Movable() {
+			if first = cmp.Or(first, r); !r.Struck {
+				return first
+			}
+		}
+	}
+	return nil
+}
