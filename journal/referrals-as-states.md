@@ -25,7 +25,7 @@ A fact is its original record, its kind and, for an allergy or a task, which one
 
 A run of 50,000 then found one more kind: a correction came through a third site, and the sender's earlier file was taken to undo it. A file now names the corrections that it has undone.
 
-It draws no splits, or intakes that are cut short. Orders have [their own judge](referred-orders.md).
+It draws no intakes that are cut short. [Orders](referred-orders.md) and [people who are mixed up](whose-chart-a-referral-is.md) have their own judges.
 
 ## The cost
 

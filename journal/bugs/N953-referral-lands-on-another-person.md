@@ -8,6 +8,8 @@
 | A referred patient is split off to a new wristband. | A second chart, without her allergy. | The file lacked her old wristband. | It has it. |
 | A registration is struck, and its wristband given to another. | Her chart becomes his. | That looked like W10's retyped registration. | With no standing registration in common, details that are plainly another person's keep the charts apart (`identity.Strangers`). |
 
+[One comparison](../whose-chart-a-referral-is.md) has since replaced these three fixes.
+
 Keeping them apart on any difference was rejected: a misspelt name or a wrong age is why registrations are retyped.
 
 The tester also found two smaller faults. A stop that was dated ahead raised an alert on the order that already ended by it. And the receiver's balance had the sender's fluids without its transfusions or blood loss, which was 2,500 ml in the tester's case.

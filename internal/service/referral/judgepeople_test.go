@@ -287,7 +287,7 @@ func (c *crowd) judgeCharts(f *folder) {
 		}
 		q := f.at.chart(other.key)
 		disputed := names(p, q) || names(q, p)
-		if other.of == f.of && !(disputed && f.of.slipped) {
+		if other.of == f.of && (!disputed || !f.of.slipped) {
 			c.t.Errorf("%s has the charts %s and %s, in dispute: %t", f.of.details, f.key, other.key, disputed)
 		}
 		if disputed && !f.of.slipped && !other.of.slipped {

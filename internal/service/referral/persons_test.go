@@ -136,3 +136,14 @@ func TestAFileMergesNoChartsWithUnlikeNames(t *testing.T) {
 		r.b.expect("the file's chart, and where the two lead", []string{r.send(r.a, into, r.b), keyOfChart(r.b.chart("P")), keyOfChart(r.b.chart("Q"))}, []string{into, "P", "Q"})
 	}
 }
+
+func TestAFileOfAnEarlierReleaseThatHadMergedTwoPeopleIsNotTakenForTheFirstToArrive(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "Q", "register", `{"name":"Sami","admit":true,"ward":"A"}`)
+	merge := r.write(r.a, "P Q", "merge", `{"into":"Q"}`)
+	file := r.file(r.a, "Q")
+	file.Cover.Person = ""
+	r.b.admit(file)
+	r.write(r.a, "P Q", "correction", `{"target":%q}`, merge)
+	r.b.expect("Omar is on Sami's chart, and Sami's", []any{r.send(r.a, "P", r.b) == "Q", r.send(r.a, "Q", r.b)}, "[false Q]")
+}

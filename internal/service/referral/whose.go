@@ -31,6 +31,8 @@ type likeness struct {
 	others        []string        // those of the people whom a site has told this one from
 	moved         map[string]bool // the records that a file has withdrawn as another person's
 	stands        map[string]bool // whether each record that it knows of does
+	// A file of 0.7.0 or earlier names no person, so whatever began its stay stands for them. It may be any of so many arrivals.
+	candidates int
 
 	// These are a chart's alone.
 	described []string // the persons whose details were written on it
@@ -45,13 +47,16 @@ func compare(file, chart likeness) verdict {
 		}
 		return disputed
 	}
+	guessed := file.candidates > 1 || chart.candidates > 1
 	switch {
 	case !slices.ContainsFunc(file.registrations, chart.knows) && !slices.ContainsFunc(chart.registrations, file.knows):
 		return unrelated
-	case file.self == chart.self && !file.struck(file.self) && !chart.struck(chart.self):
+	case file.self == chart.self && !file.struck(file.self) && !chart.struck(chart.self) && !guessed:
 		return identical
 	case slices.Contains(chart.settled, file.self) && !chart.struck(file.self):
 		return joined
+	case guessed && toldApart(file, chart):
+		return joinedIf(identity.Retyped(file.Identity, chart.Identity))
 	case file.denies(chart.self) || slices.ContainsFunc(chart.described, file.denies) || chart.denies(file.self):
 		return disputed
 	case slices.Contains(chart.described, file.self) && !file.struck(file.self):
@@ -101,7 +106,7 @@ func (l *likeness) replaces(other likeness) bool {
 	return slices.ContainsFunc(other.registrations, l.struck) || l.knows(other.self) && !l.stands[other.self]
 }
 
-// likeness reads a file. One of 0.7.0 or earlier names no person, so the record that began its stay stands for them.
+// likeness reads a file.
 func (c Contents) likeness() likeness {
 	l := likeness{self: cmp.Or(c.Cover.Person, record.Original(c.Arrival.Origin)), stands: map[string]bool{}}
 	l.Update(c.Arrival.draft())
@@ -114,6 +119,9 @@ func (c Contents) likeness() likeness {
 	for _, line := range slices.Concat(c.Current, c.History) {
 		if !line.withdraws() {
 			l.add(cmp.Or(line.draft().Field(fieldPerson), record.Original(line.Origin)), line.Kind, true)
+		}
+		if c.Cover.Person == "" && introduces(line.draft()) {
+			l.candidates++
 		}
 	}
 	return l
@@ -140,6 +148,9 @@ func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likenes
 			l.add(name, inner.Kind, !r.Struck)
 		} else if r.Stands() && inner.Field("why") == whyMoved {
 			l.moved[name] = true
+		}
+		if r != inner && first != nil && first.Origin() != "" && first.Field(fieldPerson) == "" && introduces(inner) {
+			l.candidates++
 		}
 		switch describes := inner.Kind == record.KindRegister && (identity.Describes(inner) || inner.Field(record.FieldFirst) != ""); {
 		case describes && r == inner && !r.Struck:
@@ -175,6 +186,11 @@ func (s siteID) addRelative(l *likeness, other *clinic.Patient) {
 			l.others = appendNew(l.others, s.person(r))
 		}
 	}
+}
+
+// introduces reports whether a record is an arrival that says who has come.
+func introduces(r *record.Record) bool {
+	return r.Kind == record.KindRegister && r.Admits() && identity.Describes(r)
 }
 
 func texts(r *record.Record, field string) (all []string) {
