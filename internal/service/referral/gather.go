@@ -179,6 +179,9 @@ func (g *gatherer) addArrival() {
 func (g *gatherer) addPerson(relatives []*clinic.Patient) {
 	l := g.id.likeness(g.patient, relatives)
 	g.Cover.Person, g.Cover.Unregistered, g.Cover.Others = l.self, l.unregistered, record.Tail(l.others, mostWristbands)
+	if l.candidates > 1 {
+		g.Cover.Person = "" // a guess is not passed on as sure
+	}
 	own, first := map[event.ID]bool{}, opener(g.patient)
 	for _, r := range g.patient.Timeline {
 		own[r.ID] = r.Kind == record.KindRegister || r == first

@@ -146,4 +146,15 @@ func TestAFileOfAnEarlierReleaseThatHadMergedTwoPeopleIsNotTakenForTheFirstToArr
 	r.b.admit(file)
 	r.write(r.a, "P Q", "correction", `{"target":%q}`, merge)
 	r.b.expect("Omar is on Sami's chart, and Sami's", []any{r.send(r.a, "P", r.b) == "Q", r.send(r.a, "Q", r.b)}, "[false Q]")
+	r.a.expect("Sami's chart when he is sent back", r.send(r.b, "Q", r.a), "Q")
+}
+
+func TestAnEarlierReleasesWithdrawalGivesNoReasonAndIsACorrection(t *testing.T) {
+	r, omar := newRegion(t)
+	r.send(r.a, "P", r.b)
+	r.write(r.a, "P", "correction", `{"target":%q}`, omar)
+	r.write(r.a, "P", "register", `{"name":"Omar","admit":true}`)
+	file := r.file(r.a, "P")
+	file.Cover.Person, file.Cover.Unregistered, file.History[0].Body = "", nil, []byte("{}")
+	r.b.expect("the chart", r.b.admit(file).Patient, "P")
 }

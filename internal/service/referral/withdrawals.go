@@ -1,6 +1,7 @@
 package referral
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -88,7 +89,7 @@ func lastUndoneTie(timeline record.History, keys []string) *record.Record {
 func (c Contents) withdrawnAs(why string) map[string]bool {
 	originals := map[string]bool{}
 	for _, l := range c.History {
-		if l.withdraws() && l.draft().Field("why") == why {
+		if l.withdraws() && cmp.Or(l.draft().Field("why"), whyStruck) == why { // 0.7.0 gave none
 			originals[record.Original(l.Ends)] = true
 		}
 	}
