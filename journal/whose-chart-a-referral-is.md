@@ -16,7 +16,8 @@ A person is the registration that first described them. Each file names it, and 
 
 | Option | Stories that fail |
 | --- | --- |
-| A shared record of any kind, with a special case for each find (N953) | 122 of 300 |
+| A shared record of any kind, as before | 146 of 300 |
+| The same, with a special case for each find (N953) | 122 of 300 |
 | Registrations alone, with a denial only of the chart's first | 7 of 4,000 |
 | A denial of any registration, which also stops a file from merging two charts | 0 of 8,000 |
 
