@@ -167,6 +167,7 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 	sum.Whereabouts = p.stays.Whereabouts(in, len(sum.Rivals) > 0)
 	sum.ToSort = p.stays.ToSort(in, Describe)
 	p.stays.RaisePlans(in, Describe)
+	p.stays.RaiseSpareDischarge(in, Describe)
 	p.stays.RaiseSignsOfLife(in, &sum.Whereabouts, Describe)
 	sum.Alerts = in.Alerts
 	return sum, in

@@ -9,6 +9,8 @@
 | 42023124 | A patient who had left was in a third stay. | A clock put one move in doubt, and the button called it a new arrival, though its stay had one. | The button names that stay. |
 | 13883779 | Records that were filed into the earlier stay went into the later. | The button names the stay's last discharge, which only restated it, and was dated near the return. | That discharge's own stay is used. |
 | 3021716 | Saying that a patient was back took them off the board. | A slow clock still dated the arrival before an outside system's discharge. | The answer outranks a doubted clock. |
+| 44007296 | An old stay's order was offered again. | A slow clock dated the return before that stay's own arrival. | The same. |
+| 44007286 | A patient who had come back, and left again, stayed on the board. | The answer does not say which of two discharges it follows. | They stay, with an alert that names the second. |
 
 **Tests.** Each of those stories is in `TestStoriesThatOnceFailed`.
 

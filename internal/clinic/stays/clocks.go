@@ -48,3 +48,19 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 		}
 	}
 }
+
+// afterTheirDischarges moves each return that staff have confirmed past the discharges that only its unchecked clock puts
+// after it. It would otherwise take their stays' arrivals with it.
+func (c *Chart) afterTheirDischarges(landmarks record.History) record.History {
+	returns := slices.DeleteFunc(slices.Clone(landmarks), func(r *record.Record) bool { return c.names.filed[r] != r || !r.UncheckedTime() })
+	for _, r := range record.Tail(returns, record.LeastReach) {
+		from := slices.Index(landmarks, r)
+		for to := len(landmarks) - 1; to > from; to-- {
+			if d := landmarks[to]; d.Kind == record.KindDischarge && c.MayBeLater(r, d) && c.knew(c.names.filings[r.ID], d) {
+				landmarks = slices.Insert(slices.Delete(landmarks, from, from+1), to, r)
+				break
+			}
+		}
+	}
+	return landmarks
+}

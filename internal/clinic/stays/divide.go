@@ -53,7 +53,7 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 			landmarks = append(landmarks, r)
 		}
 	}
-	landmarks = c.InCareOrder(landmarks)
+	landmarks = c.afterTheirDischarges(c.InCareOrder(landmarks))
 	var inCare record.History // the last arrival or move of each wristband that has not been discharged since
 	for i, r := range landmarks {
 		newBand := !c.placed[r.Band()] && (len(discharges) == 0 || !c.IsAbout(r, discharges.Last().Band()))

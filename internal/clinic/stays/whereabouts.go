@@ -166,6 +166,21 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 	}
 }
 
+// RaiseSpareDischarge raises a second discharge that no arrival accounts for, if it may have ended the return that staff have
+// confirmed. They may only have meant that the patient came back after the first. Any care that surely follows it settles that.
+func (c *Chart) RaiseSpareDischarge(in *record.Inbox, say record.Describer) {
+	last := c.Last()
+	if len(c.Stays) < 2 || last.Discharge != nil || c.names.filed[last.Arrival] == nil {
+		return
+	}
+	before := c.Stays[len(c.Stays)-2]
+	spare := before.Discharge
+	caredForSince := func(r *record.Record) bool { return showsPresence(r) && c.surelyAfter(r, spare) }
+	if slices.Contains(before.Doubtful, spare) && !c.surelyAfter(last.Arrival, spare) && !slices.ContainsFunc(last.Records, caredForSince) {
+		in.Raise(record.AlertPlace, phrase.Say("alert.place"), record.History{last.Arrival, spare}, say)
+	}
+}
+
 // MayHaveEnded reports whether the latest stay is open, though it has a discharge that stands.
 func (c *Chart) MayHaveEnded() bool {
 	return c.Last().Discharge == nil && len(c.Last().Doubtful.Of(record.KindDischarge)) > 0

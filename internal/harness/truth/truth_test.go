@@ -112,3 +112,10 @@ func TestACorrectedDischargeIsBackOnABoardThatIsBehind(t *testing.T) {
 		t.Error(findings)
 	}
 }
+
+// This one too. The board then lacks the vital signs by way of which the discharge follows a tourniquet.
+func TestADischargeWithNoServerClearsABoardThatLacksRoutineRecords(t *testing.T) {
+	if findings := Play(t, Sites(42024600, storiesOnSite)[0], Options{}).Findings; len(findings) > 0 {
+		t.Error(findings)
+	}
+}
