@@ -174,10 +174,16 @@ func (c *Chart) RaiseSpareDischarge(in *record.Inbox, say record.Describer) {
 		return
 	}
 	before := c.Stays[len(c.Stays)-2]
-	spare := before.Discharge
-	caredForSince := func(r *record.Record) bool { return showsPresence(r) && c.surelyAfter(r, spare) }
-	if slices.Contains(before.Doubtful, spare) && !c.surelyAfter(last.Arrival, spare) && !slices.ContainsFunc(last.Records, caredForSince) {
-		in.Raise(record.AlertPlace, phrase.Say("alert.place"), record.History{last.Arrival, spare}, say)
+	discharges := before.Landmarks.Of(record.KindDischarge)
+	if len(discharges) < 2 || !before.Unconfirmed {
+		return
+	}
+	for _, spare := range record.Tail(discharges, record.LeastReach) {
+		follows := func(r *record.Record) bool { return (r == last.Arrival || showsPresence(r)) && c.surelyAfter(r, spare) }
+		if !slices.ContainsFunc(last.Records, follows) {
+			in.Raise(record.AlertPlace, phrase.Say("alert.place"), record.History{last.Arrival, spare}, say)
+			return
+		}
 	}
 }
 
