@@ -166,6 +166,27 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 	}
 }
 
+// RaiseSpareDischarge raises a second discharge that no arrival accounts for, if it may have ended the return that staff have
+// confirmed. They may only have meant that the patient came back after the first. Any care that surely follows it settles that.
+func (c *Chart) RaiseSpareDischarge(in *record.Inbox, say record.Describer) {
+	last := c.Last()
+	if len(c.Stays) < 2 || last.Discharge != nil || c.names.filed[last.Arrival] == nil {
+		return
+	}
+	before := c.Stays[len(c.Stays)-2]
+	discharges := before.Landmarks.Of(record.KindDischarge)
+	if len(discharges) < 2 || !before.Unconfirmed {
+		return
+	}
+	for _, spare := range record.Tail(discharges, record.LeastReach) {
+		follows := func(r *record.Record) bool { return (r == last.Arrival || showsPresence(r)) && c.surelyAfter(r, spare) }
+		if !slices.ContainsFunc(last.Records, follows) {
+			in.Raise(record.AlertPlace, phrase.Say("alert.place"), record.History{last.Arrival, spare}, say)
+			return
+		}
+	}
+}
+
 // MayHaveEnded reports whether the latest stay is open, though it has a discharge that stands.
 func (c *Chart) MayHaveEnded() bool {
 	return c.Last().Discharge == nil && len(c.Last().Doubtful.Of(record.KindDischarge)) > 0
