@@ -29,6 +29,8 @@ type Publisher struct {
 
 	press     directory.Press
 	waiting   clients.Queue
+	ahead     clients.Notes[*clients.Session, event.Spans] // the volumes that each was sent while it waited
+	news      bool                                         // since Publish last ran, a phone has synced or something has been made
 	making    bool
 	justMade  bool
 	restUntil time.Duration
@@ -44,11 +46,14 @@ func NewPublisher(h *history.History, offers *Offers, gleaner *Gleaner, care cen
 func (p *Publisher) Offer(c *clients.Session, now time.Duration) {
 	if p.care != nil && c.Client.Mirror == nil && !c.Client.Slow() && now >= p.restUntil {
 		p.waiting.Add(c)
+		p.news = true
 	}
 }
 
-// Due reports whether there is a phone for Publish to serve.
-func (p *Publisher) Due() bool { return len(p.waiting) > 0 && !p.making }
+// Due reports whether Publish can do something for a phone. It is told whether the charts in use are being worked out.
+func (p *Publisher) Due(listing bool) bool {
+	return len(p.waiting) > 0 && !p.making && (!listing || p.news)
+}
 
 // Busy reports whether a phone that has synced has yet to be served.
 func (p *Publisher) Busy() bool { return len(p.waiting) > 0 }
@@ -56,6 +61,7 @@ func (p *Publisher) Busy() bool { return len(p.waiting) > 0 }
 // Pressed is the result of Publish's job.
 type Pressed struct {
 	press directory.Press
+	ahead bool // it made only the volumes, and the phones still wait for a snapshot
 	err   error
 }
 
@@ -69,9 +75,13 @@ type Charts interface {
 
 // Publish sends the waiting phones what they lack, and returns a job if something must be made first. They wait for
 // one making at most, though the history may have moved on again by its end.
-func (p *Publisher) Publish(wall int64, charts Charts, send func(*clients.Session, []directory.Part)) func() Pressed {
+//
+// A snapshot needs the charts in use, and a server's first list of those takes minutes. A phone that had no directory is
+// sent volumes meanwhile, so that a replacement could fetch an opened chart's pages first.
+func (p *Publisher) Publish(charts Charts, send func(*clients.Session, []directory.Part)) func() Pressed {
 	plan := directory.PlanFor(p.history.Extent, p.history.Ledger.Known(), p.history.Term())
-	withSnapshot := false
+	var withSnapshot, volumesFirst bool
+	p.news = false
 	p.waiting.Serve(func(c *clients.Session) bool {
 		if !c.Fenced {
 			return true
@@ -81,13 +91,25 @@ func (p *Publisher) Publish(wall int64, charts Charts, send func(*clients.Sessio
 		if has.SnapshotRevoked(p.history.Roster) {
 			has.Snapshot = nil
 		}
+		ahead := p.ahead.Of(c)
+		hadNone := len(has.Volumes) == 0 || len(*ahead) > 0
+		has.Volumes = has.Volumes.Union(*ahead)
 		old, preserved := p.gleaner.Preserve(c.Client)
 		volumes, snapshot := p.press.Lacks(plan, plan.Owed(has, phone))
 		snapshot = snapshot && !preserved
 		if (volumes || snapshot) && !p.justMade {
 			withSnapshot = withSnapshot || snapshot
+			if hadNone {
+				volumesFirst = volumesFirst || volumes
+				parts := p.press.Volumes(has, phone, room)
+				for _, part := range parts {
+					*ahead = ahead.Union(part.Name.Span)
+				}
+				send(c, parts)
+			}
 			return false
 		}
+		p.ahead.Reset(c)
 		parts := p.press.Parts(plan, has, phone, room)
 		if preserved {
 			parts = slices.DeleteFunc(parts, func(part directory.Part) bool { return part.Name.Kind.IsSection() })
@@ -102,18 +124,18 @@ func (p *Publisher) Publish(wall int64, charts Charts, send func(*clients.Sessio
 	if len(p.waiting) == 0 {
 		return nil
 	}
-	from := directory.Source{Care: p.care, Now: wall / 1000}
+	from := directory.Source{Care: p.care}
+	known := true
 	if withSnapshot {
-		var known bool
-		if from.InUse, known = charts.InUse(plan.Covers()); !known {
+		if from.InUse, known = charts.InUse(plan.Covers()); !known && !volumesFirst {
 			return nil
 		}
 	}
 	from.History, from.ChartsIn = charts.History(), p.history.Ledger.View().ChartsIn
-	return p.make(plan, withSnapshot, from)
+	return p.make(plan, withSnapshot && known, !known, from)
 }
 
-func (p *Publisher) make(plan directory.Plan, snapshot bool, from directory.Source) func() Pressed {
+func (p *Publisher) make(plan directory.Plan, snapshot, ahead bool, from directory.Source) func() Pressed {
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, p.stampedBy(span))
 	}
@@ -122,14 +144,15 @@ func (p *Publisher) make(plan directory.Plan, snapshot bool, from directory.Sour
 	p.making = true
 	return func() Pressed {
 		made, err := press.Make(plan, snapshot, from, signer)
-		return Pressed{press: made, err: err}
+		return Pressed{press: made, ahead: ahead, err: err}
 	}
 }
 
 // Finish takes the job's result.
 func (p *Publisher) Finish(result Pressed, now time.Duration) {
 	p.making = false
-	p.justMade = true
+	p.news = true
+	p.justMade = !result.ahead || result.err != nil
 	p.press = result.press
 	if result.err != nil && !errors.Is(result.err, ledger.ErrStale) {
 		p.restUntil = now + pressRest

@@ -199,8 +199,8 @@ func (s *Server) sendParts(c *session, parts []directory.Part) {
 func (s *Server) Publishing() bool { return s.directory.publisher.Busy() }
 
 func (s *Server) publish() {
-	if s.directory.publisher.Due() && !s.reads.lister.Wanted() && !s.routineMustWait() {
-		start(s, s.directory.publisher.Publish(s.clock.Wall(), listedCharts{s}, s.sendParts))
+	if s.directory.publisher.Due(s.reads.lister.Wanted()) && !s.routineMustWait() {
+		start(s, s.directory.publisher.Publish(listedCharts{s}, s.sendParts))
 	}
 }
 

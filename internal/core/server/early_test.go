@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -148,6 +149,30 @@ func TestAnOpenedChartDoesNotWaitForTheWholeHistoryBecauseOneVolumeIsAway(t *tes
 	}
 }
 
+// unlistedCare never lets a list of the charts in use be finished.
+type unlistedCare struct{ clinic.Care }
+
+func (c unlistedCare) NewJudge() census.Judge { return c }
+
+func (unlistedCare) Use(event.Entity, census.History) (census.Use, error) {
+	return census.Use{}, errors.New("not yet")
+}
+
+func TestAnOpenedChartComesFirstThoughTheServerDiedBeforeItsFirstList(t *testing.T) {
+	cfg := shortPaged
+	cfg.Care = unlistedCare{}
+	s := newSite(t, cfg, slices.Repeat([]phone.Config{{}}, 3)...)
+	s.workLong()
+	pages := s.rebuildUntil(func() bool {
+		s.server.Hurry(shortStay, true)
+		return !must(s.server.Chart(shortStay)()).Standing.Unsettled()
+	})
+	t.Log(pages)
+	if pages > longPages/2 {
+		t.Errorf("it waited for %d pages", pages)
+	}
+}
+
 func TestARevokedServersDirectoryIsReplaced(t *testing.T) {
 	s := longMission(t)
 	s.rebuildUntil(func() bool { return true })
@@ -240,13 +265,18 @@ func withAnUnmarkedAllergy(t *testing.T, care census.Care, left run.Parts) (earl
 }
 
 func TestAPatientInCareWithNoRecentRecordIsServedFromTheSnapshot(t *testing.T) {
+	t.Run("for days", func(t *testing.T) { servesAQuietPatient(t, time.Hour) })
+	t.Run("for months", func(t *testing.T) { servesAQuietPatient(t, 20*time.Hour) })
+}
+
+func servesAQuietPatient(t *testing.T, eachPage time.Duration) {
 	s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
 	quiet := event.Entity{Type: "patient", Key: "quiet"}
 	must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{quiet}, Kind: "allergy", Body: []byte(`{}`)}))
 	for range longPages*shortPage - 1 {
 		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "note", Body: []byte(`{}`)}))
 		s.run(10 * time.Millisecond)
-		s.now.Wall += time.Hour.Milliseconds() / shortPage
+		s.now.Wall += eachPage.Milliseconds() / shortPage
 	}
 	s.syncAll()
 	s.replace()

@@ -117,7 +117,7 @@ func (h history) press(t *testing.T) directory.Press {
 		}
 		return kin, nil
 	}
-	from.Stamps, from.Now = from.Read, h[len(h)-1].Stamped
+	from.Stamps = from.Read
 	for _, e := range h {
 		if who := e.Entities[0]; !slices.Contains(from.InUse, who) {
 			use, _ := from.Care.NewJudge().Use(who, from.History)
@@ -332,7 +332,7 @@ func TestPhonesRenewTheirSnapshotsAtDifferentPages(t *testing.T) {
 	}
 }
 
-func TestAChartThatIsNoLongerWrittenLeavesTheSnapshot(t *testing.T) {
+func TestAChartInUseStaysInTheSnapshotHoweverLongItIsQuiet(t *testing.T) {
 	h := drawn(1)
 	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; !listed {
 		t.Error("a chart of the first pages alone is not in the snapshot, though they are minutes old")
@@ -340,8 +340,8 @@ func TestAChartThatIsNoLongerWrittenLeavesTheSnapshot(t *testing.T) {
 	for i := range h {
 		h[i].Stamped *= 6 * 3600
 	}
-	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; listed {
-		t.Error("it is still there when they are weeks old")
+	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; !listed {
+		t.Error("it is left out when they are weeks old")
 	}
 }
 

@@ -19,7 +19,7 @@
 // at most. It is cut by chart into sections of half a page's entries. A chart that it leaves out comes from its own pages when
 // somebody opens it. It leaves out:
 //
-//   - a chart that has had no record for 14 days, or that has several spellings, a missing essential record, a write that had
+//   - a chart that has several spellings, a missing essential record, a write that had
 //     been stamped out of order when the snapshot was made, or over 16,384 such records;
 //   - the charts that have been quiet longest, once those with no record in the newest 16 pages would add both an eighth to
 //     the snapshot and 4,096 records;

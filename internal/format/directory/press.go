@@ -20,9 +20,6 @@ const (
 	// A snapshot is made again only once the history has grown by so many times its entries. That keeps the work a
 	// small share of the server's time, however many charts are in use.
 	remakeAfter = 4
-	// A chart in use is left out of the snapshot after so many seconds with no record. Otherwise the charts that nobody
-	// has closed would make it grow with the mission.
-	forgottenAfter = 14 * 24 * 3600
 )
 
 // A Plan is the parts that a history should have.
@@ -101,7 +98,6 @@ type Source struct {
 	ChartsIn func(page event.Span) ([]event.Entity, error)
 	Ends     []int64        // for each span that the plan's snapshot covers, a time by which all of it was stamped
 	InUse    []event.Entity // sorted
-	Now      int64          // in Unix seconds
 	Care     census.Care
 }
 
@@ -134,18 +130,30 @@ func (p Press) outgrownBy(plan Plan) bool {
 // Parts is what the press has that a phone is owed, as far as the whole directory fits its room for that. The snapshot
 // comes first, but leaves a quarter of the room if volumes need it, since a patient who came after it needs them all.
 func (p Press) Parts(now Plan, has Holding, phone event.PhoneID, room int64) (parts []Part) {
-	var volumes []Part
-	for _, span := range p.plan.volumes {
-		volumes = append(volumes, p.volumes[span])
-	}
-	_, reserved := fitting(volumes, phone, room/4)
+	_, reserved := p.volumesFor(has, phone, room/4)
 	sections, taken := fitting(p.sections, phone, room-reserved)
 	newer := len(p.snapshot) > 0 && (len(has.Snapshot) == 0 || has.Snapshot[0].Last().Before(p.snapshot[0].Last()))
 	if newer && len(now.Owed(has, phone).Snapshot) > 0 {
 		parts = sections
 	}
-	volumes, _ = fitting(volumes, phone, room-taken)
-	return append(parts, slices.DeleteFunc(volumes, func(v Part) bool { return has.Volumes.Covers(v.Name.Span[0]) })...)
+	volumes, _ := p.volumesFor(has, phone, room-taken)
+	return append(parts, volumes...)
+}
+
+// Volumes is those of Parts that are sure to fit beside a snapshot that is still to be made.
+func (p Press) Volumes(has Holding, phone event.PhoneID, room int64) []Part {
+	volumes, _ := p.volumesFor(has, phone, room/4)
+	return volumes
+}
+
+// volumesFor chooses a phone's volumes. It gives those that the phone lacks, and the room that they all take.
+func (p Press) volumesFor(has Holding, phone event.PhoneID, room int64) (lacked []Part, taken int64) {
+	var volumes []Part
+	for _, span := range p.plan.volumes {
+		volumes = append(volumes, p.volumes[span])
+	}
+	volumes, taken = fitting(volumes, phone, room)
+	return slices.DeleteFunc(volumes, func(v Part) bool { return has.Volumes.Covers(v.Name.Span[0]) }), taken
 }
 
 // size is about what the part takes on a phone's disk.
@@ -208,6 +216,8 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 // take makes the sections of a snapshot of the charts that are in use now.
 func (p Press) take(from Source) ([]*Snapshot, error) {
 	covers := p.plan.Covers()
+	pages := p.plan.extent.Pages()
+	quietBefore := pages[max(0, len(pages)-VolumePages-1)].First()
 	var charts []candidate
 	for _, entity := range from.InUse {
 		spellings, err := from.Kin(entity)
@@ -221,13 +231,23 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 		if err != nil {
 			return nil, err
 		}
-		if ok {
-			charts = append(charts, candidate{entity, entries, last})
+		if !ok {
+			continue
 		}
+		chart := candidate{entity: entity, size: len(entries), last: last}
+		if !last.Before(quietBefore) {
+			chart.entries = entries
+		}
+		charts = append(charts, chart)
 	}
 	taken := []*Snapshot{{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}}
-	pages := p.plan.extent.Pages()
-	for _, chart := range withFewQuiet(charts, pages[max(0, len(pages)-VolumePages-1)].First()) {
+	for _, chart := range withFewQuiet(charts, quietBefore) {
+		if len(chart.entries) < chart.size {
+			var err error
+			if chart.entries, _, _, err = needed(chart.entity, covers, from); err != nil {
+				return nil, err
+			}
+		}
 		taken = addToSections(taken, chart.entity, chart.entries)
 	}
 	return taken, nil
@@ -235,16 +255,15 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 
 // needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if
 // an essential one has no body, if the chart is not in order of position, or if they are too many for a snapshot.
-// It fails too if the chart has no covered entry, which the volumes will show, or has been forgotten.
+// It fails too if the chart has no covered entry, which the volumes will show.
 func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, last event.Position, ok bool, err error) {
 	ok = true
 	bodies := 0
 	covered := false
-	var lastStamped int64
 	_, err = from.Read(entity, func(history []event.Entry) []event.Entry {
 		for _, e := range history {
 			ok = ok && !e.Position.Before(last) && fitsChartShare(len(entries), bodies)
-			last, lastStamped = e.Position, e.Stamped
+			last = e.Position
 			covered = covered || covers.Has(e.Position)
 			switch essential := census.Essential(from.Care, &e); {
 			case !ok || !covers.Has(e.Position):
@@ -258,5 +277,5 @@ func needed(entity event.Entity, covers event.Spans, from Source) (entries []eve
 		}
 		return history[:0]
 	})
-	return entries, last, ok && covered && lastStamped > from.Now-forgottenAfter, err
+	return entries, last, ok && covered, err
 }

@@ -18,7 +18,8 @@ const (
 // A candidate is a chart that could go in a snapshot.
 type candidate struct {
 	entity  event.Entity
-	entries []event.Entry  // those that the snapshot would have
+	size    int            // how many entries the snapshot would have
+	entries []event.Entry  // those, unless the chart is quiet: there may be too many such charts to hold
 	last    event.Position // of its newest entry of any kind
 }
 
@@ -29,8 +30,8 @@ func withFewQuiet(charts []candidate, since event.Position) []candidate {
 	var active, quiet int
 	for i, chart := range charts {
 		if !chart.last.Before(since) {
-			active += len(chart.entries)
-		} else if quiet += len(chart.entries); quiet > max(active/activePerQuiet, leastQuiet) {
+			active += chart.size
+		} else if quiet += chart.size; quiet > max(active/activePerQuiet, leastQuiet) {
 			return charts[:i]
 		}
 	}

@@ -11,9 +11,8 @@ func TestTheChartsThatHaveBeenQuietLongestAreLeftOut(t *testing.T) {
 	for _, c := range []struct{ active, quietKept uint32 }{{0, 4}, {10, 4}, {80, 10}, {95, 5}} {
 		const all = 100
 		var charts []candidate
-		entries := make([]event.Entry, leastQuiet/4)
 		for i := range uint32(all) {
-			charts = append(charts, candidate{entries: entries, last: at(i + 1)})
+			charts = append(charts, candidate{size: leastQuiet / 4, last: at(i + 1)})
 		}
 		kept := withFewQuiet(charts, at(all+1-c.active))
 		if want := c.active + c.quietKept; len(kept) != int(want) || kept[len(kept)-1].last != at(all+1-want) {
