@@ -345,6 +345,25 @@ func TestAChartInUseStaysInTheSnapshotHoweverLongItIsQuiet(t *testing.T) {
 	}
 }
 
+func TestAStoreNamesOneSnapshotThoughItsDiskHasSectionsOfTwo(t *testing.T) {
+	older, newer := memstore.New(), memstore.New()
+	for disk, h := range map[*memstore.Store]history{older: drawn(1)[:200], newer: drawn(1)} {
+		for _, part := range h.parts(t, 1<<20) {
+			if part.Name.Kind.IsSection() && (disk == older || part.Name.Kind.Section() == 2) {
+				directory.Open(disk).Keep(part)
+			}
+		}
+	}
+	want := directory.Open(newer).Holding()
+	for key := range older.List() {
+		value, _ := older.Get(key)
+		newer.Put(key, value)
+	}
+	if got := directory.Open(newer).Holding(); want.Sections != 2 || !reflect.DeepEqual(got, want) {
+		t.Errorf("it offers %+v, want %+v", got, want)
+	}
+}
+
 func TestPhonesWithRoomForAThirdOfTheDirectoryHaveItAllBetweenThem(t *testing.T) {
 	for seed := range uint64(10) {
 		h := drawn(seed)

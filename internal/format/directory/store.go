@@ -97,13 +97,20 @@ func (s *Store) remove(test func(item) bool) bool {
 // Bytes is what the parts take on disk.
 func (s *Store) Bytes() int64 { return s.bytes }
 
-// Holding is what the parts cover.
+// Holding is what the parts cover. A restart can bring deleted sections back, so it names only the newest snapshot's:
+// a server would ask for the others for ever, under a name that they do not have.
 func (s *Store) Holding() (h Holding) {
+	var newest item
+	for _, it := range s.items {
+		if it.Kind.IsSection() && compareSnapshots(it, newest) > 0 {
+			newest = it
+		}
+	}
 	for _, it := range s.items {
 		switch {
 		case it.Kind == OfVolume:
 			h.Volumes = h.Volumes.Extend(it.Span)
-		case it.Kind.IsSection():
+		case it.Kind.IsSection() && compareSnapshots(it, newest) == 0:
 			h.Snapshot = event.Spans{it.Span}
 			h.Sections |= it.Kind.Section()
 			h.Signer = it.Signer
@@ -114,11 +121,16 @@ func (s *Store) Holding() (h Holding) {
 	return h
 }
 
+// compareSnapshots orders two sections by when their snapshots were made.
+func compareSnapshots(a, b item) int {
+	return cmp.Or(cmp.Compare(a.Signer, b.Signer), event.CompareSpans(a.Span, b.Span))
+}
+
 // Keep stores a genuine part, in place of those that it supersedes.
 func (s *Store) Keep(p Part) {
 	added := item{Prefix: keyPrefix, Kind: p.Name.Kind, Span: p.Name.Span[0], Signer: p.Name.Signer}
 	s.remove(func(it item) bool {
-		ofAnotherSnapshot := it.Kind.IsSection() && added.Kind.IsSection() && (it.Span != added.Span || it.Signer != added.Signer)
+		ofAnotherSnapshot := it.Kind.IsSection() && added.Kind.IsSection() && compareSnapshots(it, added) != 0
 		return ofAnotherSnapshot || it.Kind == added.Kind && added.Span.Covers(it.Span)
 	})
 	record := pack.Record(p)
