@@ -21,7 +21,9 @@ func (f *follower) noteChanges(now *moment) error {
 	if changes.Lost && now.decoding && f.Basis == basis {
 		return errDecoding
 	}
+	var wasListed map[string]bool
 	if changes.Lost || f.Basis != basis {
+		wasListed = f.listed()
 		f.forget()
 		f.Basis = basis
 		changes = now.Since(f.Mark)
@@ -56,12 +58,31 @@ func (f *follower) noteChanges(now *moment) error {
 	if err := f.noteDependants(changed, answers); err != nil {
 		return err
 	}
-	f.makeOwnDue(&f.Backlog, changed) // so the charts that were written on last, which are those in use, are folded first
+	// The backlog is folded from its end: first the charts that are known to have been in use, then those written on last.
+	f.makeOwnDue(&f.Backlog, changed)
+	if len(wasListed) > 0 {
+		f.makeOwnDue(&f.Backlog, slices.DeleteFunc(changed, func(entity event.Entity) bool { return !wasListed[bandOf(entity)] }))
+	}
 	f.makeOwnDue(&f.Urgent, lent)
 	maps.Copy(f.Facts, answers)
 	f.Mark, f.Lent, f.Lender = changes.Mark, now.lent, now.lender
 	f.dirty = f.dirty || len(changed)+len(answers) > 0
 	return nil
+}
+
+// listed gives the bands of the patients who are stored as in care, or of the blood in stock. It reads only keys, since
+// the rows may be another release's. It decides no more than an order of work, so damage only shortens it.
+func (f *follower) listed() map[string]bool {
+	stored := f.stored.Snapshot()
+	defer stored.Close()
+	bands := map[string]bool{}
+	for prefix, rankBytes := range map[string]int{boardPrefix: 1, stockPrefix: 0} {
+		_ = stored.Scan(prefix, func(key string, _ []byte) error {
+			bands[bandOf(event.Entity{Type: f.entityType, Key: key[len(prefix)+rankBytes:]})] = true
+			return nil
+		})
+	}
+	return bands
 }
 
 func (f *follower) makeOwnDue(queue *[]event.Entity, entities []event.Entity) {
