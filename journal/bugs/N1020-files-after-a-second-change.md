@@ -10,6 +10,6 @@
 
 **Not changed.** A later kit's USB copies stay private, and the guide now says so. The server that changes the kit writes the whole copy again, and rival kits would otherwise share one folder's name.
 
-**Test.** `TestAPhonesFileFromBetweenTwoChangesOfKitOpensAfterTheSecond`.
+**Test.** `TestAPhonesFileFromBetweenTwoChangesOfKitOpensAfterTheSecond`. The test of a file that needs the kit of its time relied on this bug, and now revokes a server first.
 
 **Cost.** None.

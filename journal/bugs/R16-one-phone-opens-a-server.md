@@ -21,6 +21,7 @@ A revocation that is only held bars nobody, or a stolen server could make each r
 **What went wrong.** The first version took a phone of 0.7.0 for one with no keys, so a replacement during the upgrade kept its key on its disk. The test of the absent shift found that.
 
 **Cost.** Each phone stores 1.1 KB more, and sends 1 KB more to unlock. An identity grows by up to 32 boxes for each revoked phone, so only the last 1,000 are barred. A backup from before the revocation still opens.
+An upgraded leader cannot unlock a spare that still runs 0.7.0, which could not copy from it anyway. It does once the spare is upgraded.
 
 ## PINs on a holder
 

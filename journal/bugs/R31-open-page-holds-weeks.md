@@ -32,4 +32,9 @@ A page that is a day old is compressed off the server's thread once an hour, onl
 
 **Tests.** `internal/core/server/quietpage_test.go`. The first was expected to fail, and the one of doubts was seen to fail without its fix.
 
+`TestAPageThatLackedItsPhotosIsCodedOnceTheyCome` needs a page that stays open for over a day, and now asks for one.
+
+**The simulator** never runs for a day, so 300 schedules were played on a build that closes pages after 15 s. Its checker failed 32 of them: it holds a standing to all that phones had when the last term opened,
+while a roll call carries on through such a term, as it did in 0.7.0 through a long roster log. With that time taken from the roll call's start, none failed. The kept checker is unchanged.
+
 **Cost and limits.** A quiet site has up to one more term a day. A page's first records stay readable until its last are a day old, so for two days. Less than 2 KiB stays readable however old it is.

@@ -8,4 +8,4 @@ That sends nothing, and costs one more question to the system each second. A new
 **An outside dose at a server that has heard no phone (no fix is possible).** Take a last stamp of noon, and a clock that says 10:00. In one history the earlier server was two hours fast. In the other this one is two hours slow.
 The disk, the clock and the request are the same in both, so any rule mistimes the dose in one. The server goes by the later time, which never makes the next dose due early.
 
-**Ties between two lone phones (open).** [The one attempt](../edges-in-the-fold.md) failed, and no other has been made.
+**Ties between two lone phones (open).** [The one attempt](../edges-in-the-fold.md) failed, and no other has been made. `TestALonePhonesWriteSaysThatItHadNoServer` is expected to fail.

@@ -13,6 +13,11 @@ func TestTheFileOfAPhoneThatMissedASecondChangeOpensWithTheKitOfItsTime(t *testi
 	write("safe", 1, phones...)
 	site.changeKit(first, phones...)
 	first.awaitLagging()
+	stolen := site.blank("stolen", anyPort, "--peer", first.url, "--mirror")
+	stolen.awaitCopy(4)
+	stolen.kill()
+	site.revokeServer(first, "stolen") // so that no later kit has the file's key
+	write("safe", 1, phones...)
 	phones, away := phones[:3], phones[3]
 	stopAll(phones)
 	first.stop()

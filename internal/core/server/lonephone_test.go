@@ -1,0 +1,18 @@
+package server_test
+
+import (
+	"testing"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
+)
+
+func TestALonePhonesWriteSaysThatItHadNoServer(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	p := s.phones[0]
+	s.unplug(p)
+	must(p.Write(s.now, noteBy(`{"text":"well"}`)))
+	knownbug.Expect(t, "R38", p.Outbox()[0].Event.Fields.WrittenWhile(event.NoServer), "its ties with another lone phone's go by their stamps")
+}
