@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/unlock"
@@ -13,6 +14,7 @@ import (
 const (
 	keysKey         = "pkeys"
 	groupSecretsKey = "pkeys-groups"
+	pinKeyKey       = "pkeys-pin"
 )
 
 var errNoKeys = errors.New("that server is locked, and this phone has not been given the means to unlock it; it needs another phone, or the kit")
@@ -27,6 +29,7 @@ func KeysOf(st store.Store) *unlock.PhoneKeys {
 		return nil // the next server gives them again
 	}
 	_ = pack.Load(st, groupSecretsKey, &keys.Groups) // likewise
+	_ = pack.Load(st, pinKeyKey, &keys.PINKey)
 	return keys
 }
 
@@ -34,6 +37,16 @@ func (p *Phone) onKeys(m *wire.Keys) {
 	p.setAsideRivalKeys(m.Keys.Rescue)
 	p.store.Put(keysKey, pack.Record(m.Keys))
 	p.store.Put(groupSecretsKey, pack.Record(m.Groups))
+	if len(m.PINKey) > 0 {
+		p.store.Put(pinKeyKey, pack.Record(m.PINKey))
+	} else {
+		p.store.Delete(pinKeyKey)
+	}
+}
+
+func (p *Phone) pinKey() (key []byte) {
+	_ = pack.Load(p.store, pinKeyKey, &key) // without it, a carer goes on with no PIN
+	return key
 }
 
 // forgetUnlockSecret leaves a phone that is erasing itself unable to open a server's disk. It keeps its rescue keys, which
@@ -61,4 +74,20 @@ func (p *Phone) onAskKey(m *wire.AskKey) error {
 	}
 	p.send(&wire.GiveKey{Answer: answer})
 	return nil
+}
+
+// Consent opens the shares that were left for this phone, if it has missed a change of kit.
+func (p *Phone) Consent() unlock.Consent { return p.id.consent() }
+
+func (id identity) consent() unlock.Consent {
+	return unlock.ConsentOf(roster.IDOf(id.Secret.Key()), id.Secret)
+}
+
+// ConsentIn is Consent for a phone that is not running, with the shares that it keeps for others.
+func ConsentIn(st store.Store) (unlock.Consent, []unlock.LeftShares) {
+	id, err := loadIdentity(st)
+	if err != nil {
+		return unlock.Consent{}, nil
+	}
+	return id.consent(), roster.Load(st, id.Site).LeftShares()
 }

@@ -50,6 +50,8 @@
 //   - Key 27, standby: `[key, URL, protocol, when it was last reached]`.
 //   - Key 226: when a phone of 0.7.0 was last given its groups' secrets, in Unix milliseconds.
 //   - Key 227: true once disks are to be locked against revoked phones.
+//   - Key 229, alone or beside an enrolment: `[[phone, the R of its consent to a rescue]…]`.
+//   - Key 230, shares for phones that missed a change of kit: `[sender's point, rescue keys, [[phone, parcel]…]]`.
 //   - Key 37, sighting of a spare, mirror or standby: `[key, when it was first seen]`.
 //   - Key 50, closing: every phone retires: `[the positions whose bodies are in the checked archive]`.
 //   - Key 61, the phones that an import brought, and their wards: `[[phone, ward], …]`.
@@ -73,7 +75,7 @@
 //   - Key 125, with a write-off, the writes that only an edge names: ranges of ids.
 //   - Key 240, a role: `[phone, role]`, with 0 for a carer, 1 for a reader and 2 for a holder.
 //   - Key 241, carers: `[[name, salt, hash, removed]…]`. The hash of a PIN is 16 bytes of PBKDF2 with HMAC-SHA-256, in 10,000
-//     rounds.
+//     rounds. After 0.7.0 it is 16 bytes of the HMAC of that, under a key that holders lack.
 //   - Key 242, keys of restricted notes: `[[a note's salt or null, key]…]`.
 //   - Key 218, beside events that await review: `[their charts, when they were held]`, in a box under HMAC(the access
 //     log's key, `H`).
