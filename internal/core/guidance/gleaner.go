@@ -143,7 +143,9 @@ func (g *Gleaner) Add(result Collected) (forReview []event.Entry) {
 func (g *Gleaner) UnderReview(phone *clients.Client) bool {
 	h := g.history
 	return slices.ContainsFunc(*g.doubted.Of(phone), func(id event.ID) bool {
-		unsafe := func(at event.Position) bool { return len(g.trove.unsafe(event.Spans{at.Span()})) > 0 }
+		unsafe := func(at event.Position) bool { // at a close, phones erase their copies of what the archive has
+			return !h.Roster.Archived().Has(at) && len(g.trove.unsafe(event.Spans{at.Span()})) > 0
+		}
 		return !h.Roster.Rejected(id) && (!h.HasEvent(id) || slices.ContainsFunc(h.Ledger.Stamps(id), unsafe))
 	})
 }

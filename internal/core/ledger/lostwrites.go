@@ -12,12 +12,14 @@ import (
 
 // StampCarried is Stamp for a write that a holder has brought.
 func (l *Ledger) StampCarried(e event.Event, seconds int64, essential bool) event.Position {
-	return l.stamp(e, seconds, essential, l.placeOfLost(&e))
+	return l.stamp(e, seconds, essential, l.placeOfLost(&e, seconds))
 }
 
 // placeOfLost is zero unless the event's phone has lost it, and has written since.
-func (l *Ledger) placeOfLost(e *event.Event) (lost event.Lost) {
-	later := slices.DeleteFunc(l.stamps.BranchesBeside(e), func(b order.Branch) bool { return !l.wasWrittenBefore(e, b.At) })
+func (l *Ledger) placeOfLost(e *event.Event, seconds int64) (lost event.Lost) {
+	later := slices.DeleteFunc(l.stamps.BranchesBeside(e), func(b order.Branch) bool {
+		return !l.wasWrittenBefore(e, b.At) || l.setBackSince(b.At, seconds)
+	})
 	if len(later) == 0 {
 		return lost
 	}
@@ -41,6 +43,16 @@ func (l *Ledger) placeOfLost(e *event.Event) (lost event.Lost) {
 		}
 	}
 	return lost
+}
+
+// setBackSince reports whether the site's time, which is now so many seconds, has gone back since a position was stamped.
+// A clone's new write would then pass for an old one. A rescue stamps with no time.
+func (l *Ledger) setBackSince(at event.Position, seconds int64) bool {
+	if written, _ := l.SumOfTimes(at.Span()); seconds == 0 || written/1000 <= seconds {
+		return false
+	}
+	then, found := l.entryAt(at)
+	return found && then.Stamped > seconds
 }
 
 // followsLost reports whether the entry that was stamped last is the one before an event in its boot, and has the same successor.

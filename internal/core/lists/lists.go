@@ -56,6 +56,7 @@ type Lister struct {
 
 type asker struct {
 	session *clients.Session
+	term    event.Term
 	have    census.Edition
 	version uint64 // of the history, which the list must have reached; zero if a recent one will do
 }
@@ -70,7 +71,7 @@ func (l *Lister) Ask(c *clients.Session, m *wire.AskList) {
 	if !c.Fenced || l.care == nil {
 		return
 	}
-	a := asker{session: c, have: m.Have}
+	a := asker{session: c, term: l.history.Term(), have: m.Have}
 	if m.Fresh {
 		a.version = l.version()
 	}
@@ -138,7 +139,7 @@ func (l *Lister) answer(a asker) Answer {
 	if i >= 0 {
 		old = l.lists[i]
 	}
-	out := &wire.List{AsOf: l.basis.asOf, Standing: l.basis.standing, Silences: l.basis.Silences, Unsent: l.basis.Unsent}
+	out := &wire.List{AsOf: l.basis.asOf, Standing: l.basis.standing, Silences: l.basis.Silences, Unsent: l.basis.Unsent, Term: a.term}
 	return Answer{To: a.session, Known: i >= 0, Same: old == newest, Build: func() *wire.List {
 		if old != newest {
 			out.Pack(newest.Since(old))

@@ -73,6 +73,9 @@ func (p *Phone) TakeRoll(number uint64) (answer *wire.Roll) {
 }
 
 func (p *Phone) onList(m *wire.List) {
+	if m.Term != p.link.term { // it would pass for the answer to a later request
+		return
+	}
 	p.link.asking.list = false
 	p.link.asking.answer = m
 }

@@ -70,8 +70,10 @@ func (r *Replicator) confirmCopies(c *clients.Session, kept event.Spans) {
 		if len(b.entries) == 0 {
 			continue
 		}
+		// Slow keepers confirm many batches at once. If others have long made those safe, that says nothing of the site.
+		overtaken := r.now()-b.left > slowestUsualConfirmation && len(b.entries.Intersect(r.unsafe)) == 0
 		b.entries = b.entries.Minus(kept)
-		if len(b.entries) == 0 && b.lane == delivery.Express {
+		if len(b.entries) == 0 && b.lane == delivery.Express && !overtaken {
 			r.confirmations.add(r.now() - b.left)
 			r.peak.quickest = min(r.peak.quickest, r.confirmations.median)
 		}

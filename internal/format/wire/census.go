@@ -2,6 +2,7 @@ package wire
 
 import (
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/silence"
 )
@@ -24,6 +25,7 @@ type List struct {
 	Silences []silence.Silence
 	// Unsent changes whenever the Unsent of any Chart may have.
 	Unsent uint64
+	Term   event.Term // in which it was asked for
 }
 
 // AskCharts asks for charts that are behind and that nobody has open.

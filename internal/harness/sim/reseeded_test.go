@@ -14,6 +14,7 @@ func TestStoriesWithManySeeds(t *testing.T) {
 		"copies-of-two-crews-outlive-a-second-server":    {1, 40},
 		"copies-released-in-an-outranked-term":           {1, 20},
 		"live-seen-after-phones-roam":                    {1, 10},
+		"keepers-that-fall-behind":                       {100, 2},
 		"leaver-with-a-void-index":                       {86010662, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
