@@ -38,6 +38,7 @@ const (
 	CarriedLocked  Case = "a holder locked what it carried"
 
 	WriteSeen     Case = "an app showed a colleague's write with no server"
+	WriteNamed    Case = "a write named a colleague's with no server"
 	HeardChecked  Case = "an app was held to its word that it had heard a phone"
 	ViewsDemanded Case = "every app had to show its colleagues' writes with no server"
 
@@ -51,7 +52,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	KitChanged, ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
-	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, SleptInPocket, Converted, AuthorSpared, WriteSeen, HeardChecked, ViewsDemanded,
+	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, SleptInPocket, Converted, AuthorSpared, WriteSeen, WriteNamed, HeardChecked, ViewsDemanded,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

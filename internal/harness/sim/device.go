@@ -203,7 +203,7 @@ func (d *device) write(content event.Write) {
 	}
 	w := d.world
 	d.app.act() // staff see any chart that has come
-	id, err := d.app.engine.Write(w.clock(d.offset), content)
+	id, err := d.app.engine.Write(w.clock(d.offset), d.app.withEdges(content))
 	if errors.Is(err, phone.ErrRetired) || errors.Is(err, phone.ErrMayNotWrite) {
 		return
 	}

@@ -40,7 +40,7 @@
 // These are the steps, with their options:
 //
 //   - `site`: `seed`, `phones`, `wards`, `patients`, `spellings=2`, `page`, `part` (the bytes at which a page is sealed in
-//     parts), `custody=off`, `sync`; the longest `latency`, `fsync` and job (`work`).
+//     parts), `custody=off`, `edges=yes`, `sync`; the longest `latency`, `fsync` and job (`work`).
 //   - `wait 2s`.
 //   - `faults_end`: Ends every fault, and waits for every outbox to be stamped.
 //   - `expect SERVER`: `state`, `events`, `positions`, `missing`, `unnamed`, `unheard`, `except`, `review`, `term`, `lines`,

@@ -31,6 +31,9 @@ func withPeers(story string, seed uint64) string {
 		}
 	}
 	lines[0] = fmt.Sprintf("%s native=%s powered=%s\n", strings.TrimSpace(lines[0]), pick(a, "all", "all", a.some()), pick(a, "", a.some()))
+	if seed%4 >= 2 { // with no throw of the dice
+		lines[0] = strings.TrimSpace(lines[0]) + " edges=yes\n"
+	}
 	for range a.IntN(3) {
 		a.story.Reset()
 		pick(a, a.darkSpell, a.darkSpell, a.oneSideServed)()

@@ -209,7 +209,7 @@ func (w *World) recovered() error {
 	doubt.Named = gaps.Named
 	return errors.Join(
 		w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, doubt), w.record.Founded(history, doubt),
-		w.record.AfterWhatWasSafe(w.overlap), chief.reviewHasTheRest(history), chief.foundNewestCheckpoint(),
+		w.record.AfterWhatWasSafe(w.overlap), chief.reviewHasTheRest(history), chief.foundNewestCheckpoint(), chief.checkNamed(snapshot, history, gaps.Named),
 	)
 }
 

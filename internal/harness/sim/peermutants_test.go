@@ -19,6 +19,8 @@ type storyMutant struct {
 // Each of these turns off one rule of copying between phones, or of the live view.
 var peerMutants = []storyMutant{
 	{"one holder is enough", "copies-on-a-clone-count-once", check.ErrHidden.Error(), []edit{{"core/mesh/copies.go", "held, event.SafeCopies,", "held, event.SafeCopies-1,"}}},
+	{"edges move nothing", "edges-order-writes-made-in-turn", check.ErrReordered.Error(), []edit{{"core/order/edges.go", "if id.OfBoot() != e.ID.OfBoot() {", "if false {"}}},
+	{"a named write is not awaited", "edges-name-a-destroyed-write", check.ErrHidden.Error(), []edit{{"core/ledger/awaited.go", "if counts(id, named.byEdge) {", "if false {"}}},
 	{"one ward is enough", "copies-need-two-wards", check.ErrHidden.Error(), []edit{{"core/mesh/copies.go", "copiedWards = 2", "copiedWards = 1"}}},
 	{"a hub is believed about its holders", "copies-are-not-taken-on-a-hubs-word", check.ErrHidden.Error(), []edit{{"core/mesh/parcel.go", "if !hmac.Equal(", "if false && !hmac.Equal("}}},
 	{"a bad hub is not passed over", "copies-go-round-bad-hubs", "copied is", []edit{

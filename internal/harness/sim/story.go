@@ -57,7 +57,7 @@ type settings struct {
 	spellings            int // of each patient
 	partBytes            int
 	native, powered      string // selectors of phones; with none native, phones do not copy to each other
-	noCustody            bool
+	noCustody, edges     bool
 	syncPeriod           time.Duration
 	latency, fsync, work time.Duration // the longest that a message, a sync and a job take
 }
@@ -66,7 +66,7 @@ func settingsOf(l line) settings {
 	return settings{
 		seed: uint64(l.number("seed", 1)), founders: l.number("phones", 5), wards: l.number("wards", 2),
 		entities: l.number("patients", 6), pageSize: l.number("page", 8), noCustody: l.options["custody"] == "off",
-		spellings: l.number("spellings", 1), native: l.options["native"], powered: l.options["powered"],
+		spellings: l.number("spellings", 1), native: l.options["native"], powered: l.options["powered"], edges: l.options["edges"] == "yes",
 		syncPeriod: l.duration("sync", 10*time.Second), latency: l.duration("latency", 10*time.Millisecond),
 		fsync: l.duration("fsync", 5*time.Millisecond), work: l.duration("work", 5*time.Millisecond), partBytes: l.number("part", 0),
 	}

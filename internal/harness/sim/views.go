@@ -32,6 +32,7 @@ type screen struct {
 	phones  int // how many the roster had then
 	charts  []event.Entity
 	shown   map[event.ID]bool
+	latest  map[event.Entity]event.ID // the last that came, of a colleague's
 	checked time.Duration
 }
 
@@ -74,6 +75,7 @@ func (c *client) showPosts() {
 		c.world.record.Fail(c.world.record.Posted(e))
 		if e.ID.Phone != c.disk.truth.Enrolment {
 			c.world.reach(WriteSeen)
+			c.screen.noteLatest(&e)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (r *Record) InOrder(history []event.Entry, admitted Doubt) error {
 		}
 		place[w] = i
 	}
-	return cmp.Or(r.byAuthor(history, place, admitted), r.afterWhatWasSeen(history), r.byPosition(history))
+	return cmp.Or(r.byAuthor(history, place, admitted), r.afterWhatWasSeen(history), r.afterWhatWasNamed(history, place), r.byPosition(history))
 }
 
 func (r *Record) byAuthor(history []event.Entry, place map[*write]int, admitted Doubt) error {
@@ -90,13 +90,14 @@ func (r *Record) afterWhatWasSeen(history []event.Entry) error {
 	return nil
 }
 
-// byPosition checks that an event comes before a lower position only where a later event of its phone has that one,
-// or a review has taken it back.
+// byPosition checks that an event comes before a lower position only where a later event of its phone, or one that
+// depends on it, has an earlier stamp, or a review has taken it back.
 func (r *Record) byPosition(history []event.Entry) error {
 	for i := 1; i < len(history); i++ {
 		ahead := &history[i-1]
 		next := &history[i]
-		if at := r.listedAt(ahead); r.listedAt(next).Before(at) && !r.overtaken(r.writes[ahead.ID], at) && !r.takenBack(ahead, next) {
+		w, at := r.writes[ahead.ID], r.listedAt(ahead)
+		if r.listedAt(next).Before(at) && !r.overtaken(w, at) && !r.neededBefore(w, at) && !r.takenBack(ahead, next) {
 			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
 		}
 	}
