@@ -238,6 +238,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.reportDue = true
 	p.reportPresence()
 	p.passOnRoster()
+	p.offerRivalKeys()
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
@@ -343,6 +344,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetClock(now, m)
 	case *wire.Anchored:
 		p.onAnchored(m)
+	case *wire.Voids, *wire.HeldIDs, *wire.HeldEvents:
+		return p.copyHeld(m)
 	case *wire.SiteStanding:
 		return p.onSiteStanding(m)
 	case *wire.Synced:
