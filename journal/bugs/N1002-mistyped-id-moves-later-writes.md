@@ -7,7 +7,9 @@
 **Cause.** An id in a body becomes an edge, and the order took every edge for true.
 
 **Fix.** A server notes a fence on a write that an entry awaits, if it was written after that entry was stamped. No edge from there or earlier then reaches it, or its boot's later writes.
-The evidence is that its author had been sent the entry, or else a checked clock that is later than both the entry's own time and its stamp.
+The evidence is that its author had been sent the entry, or that its phone has since told this server that it had nothing to hand over.
+
+**What failed.** The first fix took a checked clock's word. A review saw that such a clock may be two minutes fast, and the simulator's seed 62001526 then listed a record before one that it truly named.
 
 | Other option | Why not |
 | --- | --- |
@@ -16,6 +18,6 @@ The evidence is that its author had been sent the entry, or else a checked clock
 
 **Tests.** `TestAMistypedIDMovesNoWriteThatWasMadeAfterIt` and `TestOneWrongClockDoesNotPartADoseFromItsOrder`.
 
-**Left.** A write with an unchecked clock, whose author had not been sent the dose, looks just like a true order that came late, and is moved. So is a backlog that passes the mistyped counter and is truly named beyond it, if its phone had sent nothing in between.
+**Left.** A write whose phone has not reached this server since the dose was stamped, and whose author had not been sent the dose, looks just like a true order that came late, and is moved. So is a backlog that passes the mistyped counter and is truly named beyond it, if its phone had sent nothing in between.
 
 **Cost.** About 12 bytes on one entry for each mistake, in a new note (135). Stamping a named write reads one more entry's time.

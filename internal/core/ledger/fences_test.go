@@ -16,7 +16,7 @@ func doseNaming(counter uint32, seconds int64, order event.ID) event.Event {
 }
 
 func TestAMistypedIDMovesNoWriteThatWasMadeAfterIt(t *testing.T) {
-	for _, unchecked := range []bool{false, true} {
+	for _, bySeen := range []bool{false, true} {
 		f := newFixture(t, 0)
 		f.OpenTerm(smallTerm)
 		f.Stamp(noteAt(doctors(1), 1), 1, false)
@@ -27,12 +27,13 @@ func TestAMistypedIDMovesNoWriteThatWasMadeAfterIt(t *testing.T) {
 			}
 			last := f.Stamp(noteAt(event.ID{Phone: 3, Boot: 1, Counter: counter - 1}, now+1), now+1, false)
 			e := noteAt(doctors(counter), now+2)
-			if unchecked {
-				e.Fields, e.Seen.All = e.Fields.WithCircumstances(event.ClockUnchecked), event.Spans{last.Span()}.FromStart()
+			emptyAt := (now + 1) * 1000
+			if bySeen {
+				emptyAt, e.Seen.All = 0, event.Spans{last.Span()}.FromStart()
 			}
-			f.Stamp(e, now+2, false)
+			f.StampNew(e, now+2, false, emptyAt)
 			if listed := f.listedTimes(); !slices.IsSorted(listed) {
-				t.Fatalf("with an unchecked clock: %v; the history is %v", unchecked, listed)
+				t.Fatalf("by what the doctor had seen: %v; the history is %v", bySeen, listed)
 			}
 		}
 	}
@@ -43,16 +44,17 @@ func TestOneWrongClockDoesNotPartADoseFromItsOrder(t *testing.T) {
 		ordered, given, stamped int64
 		while                   event.Circumstances
 	}{
-		"the doctor's is fast": {900, 20, 30, event.ClockUnchecked},
-		"the nurse's is slow":  {10, 2, 30, 0},
-		"the server's is slow": {10, 20, 3, 0},
+		"the doctor's is fast":                       {900, 20, 30, event.ClockUnchecked},
+		"the doctor's is checked, and a little fast": {40, 20, 30, 0},
+		"the nurse's is slow":                        {10, 2, 30, 0},
+		"the server's is slow":                       {10, 20, 3, 0},
 	} {
 		f := newFixture(t, 0)
 		f.OpenTerm(smallTerm)
 		f.Stamp(doseNaming(1, c.given, doctors(1)), c.stamped, false)
 		order := noteAt(doctors(1), c.ordered)
 		order.Fields = order.Fields.WithCircumstances(c.while)
-		f.Stamp(order, c.stamped, false)
+		f.StampNew(order, c.stamped+10, false, (c.stamped-2)*1000)
 		if listed := f.listedTimes(); listed[0] != c.ordered {
 			t.Errorf("%s, and the dose is listed first", name)
 		}

@@ -12,7 +12,7 @@ import (
 
 // StampCarried is Stamp for a write that a holder has brought.
 func (l *Ledger) StampCarried(e event.Event, seconds int64, essential bool) event.Position {
-	return l.stamp(e, seconds, essential, l.placeOfLost(&e, seconds))
+	return l.stamp(e, seconds, essential, l.placeOfLost(&e, seconds), 0)
 }
 
 // placeOfLost is zero unless the event's phone has lost it, and has written since.

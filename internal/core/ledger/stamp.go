@@ -51,11 +51,11 @@ func (l *Ledger) Next() event.Position {
 // Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed,
 // or it is spilled.
 func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
-	return l.stamp(e, seconds, essential, event.Lost{})
+	return l.stamp(e, seconds, essential, event.Lost{}, 0)
 }
 
 // stamp is given the write that the event's phone made after losing it, if there is one.
-func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, lost event.Lost) event.Position {
+func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, lost event.Lost, madeSince int64) event.Position {
 	t := l.open
 	t.last.Seq++
 	page := t.last.Page()
@@ -70,7 +70,7 @@ func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, lost event.
 	if by, overtaken := entry.Overtaken(); lost.At.Seq != 0 && (!overtaken || lost.At.Before(by.Position)) {
 		entry.NoteLost(lost)
 	}
-	l.noteFence(&entry)
+	l.noteFence(&entry, madeSince)
 	on := severalCharts
 	for i, entity := range e.Entities {
 		chart := l.countOn(entity, page)

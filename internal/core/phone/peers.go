@@ -38,8 +38,10 @@ func (p *Phone) openMesh() {
 func (p *Phone) drainMesh(now clock.Now) {
 	self, listed := p.roster.Member(p.outbox.next.Phone)
 	revoked := self.Revoked || p.link != nil && p.link.revoked
-	if p.served(now) {
+	if p.served(now) && p.link.term != 0 { // a server that only shakes hands passes nothing on
 		p.outbox.saved.expire(now.Mono + now.Skipped)
+	}
+	if p.served(now) {
 		p.noteSettled(now)
 	}
 	var copied stretch.Ranges

@@ -45,6 +45,14 @@ func (r *RollCall) vouch(h *clients.Client, at time.Duration) {
 	*vouched = max(*vouched, at)
 }
 
+// EmptyAt is when a phone last had no write to hand over, in Unix milliseconds, or zero. No delay makes it late.
+func (r *RollCall) EmptyAt(h *clients.Client) int64 {
+	if h.Current.Wall == 0 {
+		return 0
+	}
+	return r.vouchedAt(h)
+}
+
 // vouchedAt is currentAt, less the time that the phone's word may have spent on its path. That is no silence.
 func (r *RollCall) vouchedAt(h *clients.Client) int64 {
 	return r.currentAt(h) - max(h.Current.Mono-*r.vouched.Of(h), 0).Milliseconds()

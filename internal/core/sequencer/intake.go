@@ -20,6 +20,8 @@ type Batch struct {
 	From  *clients.Session
 	Asked bool // the server asked for it
 	More  bool // the phone has another
+	// MadeSince is when the phone is last known to have had no write to hand over, in Unix milliseconds, or zero.
+	MadeSince int64
 
 	// These are set once it is unpacked.
 	Events []event.Event

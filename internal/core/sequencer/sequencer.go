@@ -130,6 +130,9 @@ type Stamped struct {
 func (q *Sequencer) StampBatch(b *Batch, uptime time.Duration) (result Stamped) {
 	var live []event.Span
 	before := slices.Clone(q.uncommitted)
+	stamp := func(e event.Event, seconds int64, essential bool) event.Position {
+		return q.history.Ledger.StampNew(e, seconds, essential, b.MadeSince)
+	}
 	for i := range b.Events {
 		e := &b.Events[i]
 		if err := b.fault(i); err != nil {
@@ -140,7 +143,7 @@ func (q *Sequencer) StampBatch(b *Batch, uptime time.Duration) (result Stamped) 
 			result.Cut = true
 			return result
 		}
-		at, fillsHole := q.Place(*e)
+		at, fillsHole := q.place(*e, stamp)
 		if fillsHole {
 			result.Fills = append(result.Fills, event.Entry{Event: *e, Position: at})
 		}

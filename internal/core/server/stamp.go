@@ -68,6 +68,7 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 		s.drop(b.From)
 		return false
 	}
+	b.MadeSince = s.roll.EmptyAt(b.From.Client)
 	stamped := s.writes.sequencer.StampBatch(b, s.terms.SinceRoster())
 	for _, refused := range stamped.Refused {
 		s.send(b.From, refused)
