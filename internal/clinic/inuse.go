@@ -92,6 +92,7 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		sum, in := s.outline(p)
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
+			use.Unsettled = use.Unsettled || len(sum.ToSort) > 0 // a patient who may be back is in each ward that gives them care
 		}
 		alerting, err := blood.Review(in, p.Knowledge, p.History, p.Keys)
 		if err != nil {
@@ -109,6 +110,9 @@ func (s Site) useOfUnit(key string) (use census.Use, err error) {
 	for _, u := range units {
 		if u.InStock() || anyOpen(u.Alerts) {
 			use.Charts = u.Chains
+		}
+		if short, has := u.ShortLabel(); has && len(u.MaybeUsed) > 0 {
+			use.Charts = slices.Concat(u.Chains, s.Kin(short))
 		}
 	}
 	return use, err

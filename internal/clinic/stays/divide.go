@@ -53,7 +53,7 @@ func (c *Chart) arrivalsAndDischarges() (arrivals, discharges record.History) {
 			landmarks = append(landmarks, r)
 		}
 	}
-	landmarks = c.InCareOrder(landmarks)
+	landmarks = c.afterTheirDischarges(c.InCareOrder(landmarks))
 	var inCare record.History // the last arrival or move of each wristband that has not been discharged since
 	for i, r := range landmarks {
 		newBand := !c.placed[r.Band()] && (len(discharges) == 0 || !c.IsAbout(r, discharges.Last().Band()))
@@ -172,7 +172,7 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 			return c.after(arrival, discharge) || mayBeForgotten && (!namesOne || c.after(arrival, named))
 		}
 		return c.after(arrival, discharge) || c.knew(arrival, discharge) || named != nil && c.after(arrival, named) ||
-			c.names.filed[arrival] != nil && !c.knew(discharge, arrival)
+			c.names.filed[arrival] != nil && (!c.knew(discharge, arrival) || c.MayBeLater(arrival, discharge) && c.knew(c.names.filings[arrival.ID], discharge))
 	}
 	ended := slices.IndexFunc(arrivals, mayBeLater)
 	if ended < 0 {

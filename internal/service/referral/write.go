@@ -47,7 +47,11 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 		}
 	}
 	for _, twin := range in.twins {
-		w.writeOn(record.KindMerge, fields{"into": in.Patient, "by": carer, record.FieldOriginSite: c.Cover.From}, keyOfChart(twin), in.Patient)
+		body := fields{"into": in.Patient, "by": carer, record.FieldOriginSite: c.Cover.From}
+		if twin.Records == 0 {
+			body[record.FieldFirst] = true
+		}
+		w.writeOn(record.KindMerge, body, keyOfChart(twin), in.Patient)
 	}
 	if in.newest {
 		w.pointWearersHere(carer)
@@ -177,7 +181,7 @@ func (w *writer) takeCurrent(l Line) {
 	body[record.FieldOrigin] = w.unusedOrigin(l)
 	ended := slices.IndexFunc(w.chart.Stays, func(s stays.Summary) bool { return l.At <= s.Left })
 	switch {
-	case l.Kind == record.KindTriage && ended >= 0:
+	case l.Kind == record.KindTriage && ended >= 0 && !w.dead:
 		delete(body, "at") // the patient is back with the triage that they left with, and it is this stay's too
 	case l.Kind == record.KindTriage:
 		for _, r := range w.triages() {
@@ -202,7 +206,9 @@ func (w *writer) takeCurrent(l Line) {
 }
 
 func (w *writer) inPresentStay(r *record.Record) bool {
-	has := func(p *clinic.Patient) bool { return p.Discharged == "" && slices.Contains(p.LastStay.Records, r) }
+	has := func(p *clinic.Patient) bool {
+		return (p.Discharged == "" || w.dead) && slices.Contains(p.LastStay.Records, r)
+	}
 	return has(w.chart) || slices.ContainsFunc(w.twins, has)
 }
 
@@ -277,6 +283,10 @@ func (w *writer) writeCover(carer string) {
 	text, err := json.Marshal(cover)
 	w.err = errors.Join(w.err, err)
 	body := fields{record.FieldOrigin: w.contents.coverOrigin(), "by": carer, fieldChartLength: int64(w.contents.ChartLength)}
+	body[record.FieldBehind] = w.behind
+	if len(w.doubted) > 0 {
+		body[record.FieldMayBe] = w.doubted
+	}
 	body[fieldWristbands], body[record.FieldSaw] = w.contents.everWorn(), w.seenBySender()
 	for name, value := range gjson.ParseBytes(text).Map() {
 		body[name] = json.RawMessage(value.Raw)
