@@ -46,3 +46,6 @@ The other six missed only a line of their own, and broke none of the judge's pro
 One failing seed of each was read. With the one expectation left out, the first five passed on all 30 seeds. The stories themselves are unchanged.
 
 The last could be mended by leaving out of that median the confirmations that come after a write is safe. That changes how a site behaves at its peak, so it needs the drill's figures first.
+
+Later, every story was played with 20 more seeds, and six failed. That last one was fixed ([R35](bugs/R35-slow-keepers.md)). The first two now sync before they divide the site, and pass on 40 of 40.
+`copies-go-to-a-small-ward-that-declined-a-photo` expected one write to be copied where it meant four. The third and fourth are as they were.

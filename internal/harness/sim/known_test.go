@@ -13,6 +13,10 @@ import (
 func TestStoriesOfKnownBugs(t *testing.T) {
 	for id, words := range map[string]string{
 		"N971": "is not copied",
+		"N974": "reordered",
+		"N976": "two answers",
+		"N977": "says that the chart of",
+		"N978": "should have all that its author wrote",
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
@@ -21,7 +25,7 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 				t.Fatal(err)
 			}
 			_, err = sim.Play(string(story), nil)
-			for seed := uint64(1); err == nil && seed <= 40; seed++ { // any change to the product changes what a seed does
+			for seed := uint64(1); err == nil && seed <= 200; seed++ { // any change to the product changes what a seed does
 				_, err = sim.Play(sim.WithSeed(string(story), seed), nil)
 			}
 			if err != nil && !strings.Contains(err.Error(), words) {
