@@ -29,7 +29,10 @@ const (
 	backlogBurst = 200 * time.Millisecond
 	newsBurst    = 2 * time.Second
 	// Links that only delay look like a full channel. So while copies are held up, records of care still get this rate.
-	trickleRate = airRate / 10
+	trickleRate  = airRate / 10
+	trickleBurst = 4 * time.Second
+	// If they need more, the site is busy enough for the channel to be truly full, and they get nothing for this long.
+	trickleRest = time.Minute
 )
 
 // sendBatches sends each peer what is due. A peer that has been given some of a backlog goes to the back of the line.
@@ -79,7 +82,7 @@ func (v *View) serve(p *peer) bool {
 // trickle reports whether a congested hub may send some news now, and counts it as sent if so.
 func (v *View) trickle(news []*Item) bool {
 	ofCare := func(it *Item) bool { return !post.AllRoutine(it.topics) }
-	if !v.congested || v.givingWay || v.trickled > v.clock+newsBurst || !slices.ContainsFunc(news, ofCare) {
+	if !v.congested || v.givingWay || v.trickled > v.clock+trickleBurst || !slices.ContainsFunc(news, ofCare) {
 		return false
 	}
 	bytes := turnBytes
@@ -87,6 +90,9 @@ func (v *View) trickle(news []*Item) bool {
 		bytes += len(it.post)
 	}
 	v.trickled = max(v.trickled, v.clock) + time.Duration(min(bytes, freshBytes))*time.Second/trickleRate
+	if v.trickled > v.clock+trickleBurst {
+		v.trickled += trickleRest
+	}
 	return true
 }
 

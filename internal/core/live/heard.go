@@ -78,6 +78,7 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 		phones, detailed = slices.Concat(phones, openers), false
 	}
 	v.signWord()
+	sparing := v.congested && !slices.ContainsFunc(v.calls, func(c call) bool { return c.from == p })
 	ranges := 0
 	for _, phone := range phones[:min(len(phones), wire.MaxHeard)] {
 		if _, known := v.heard[phone]; known {
@@ -85,16 +86,16 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 			if ranges += len(report.Posted); !detailed || ranges > wire.MaxHeard {
 				report.Posted = nil // at worst, the phone posts those writes again
 			}
-			report.Word = p.feed.unsent(phone, v.words.latest(phone))
+			report.Word = p.feed.unsent(phone, v.words.latest(phone), v.clock, sparing)
 			list = append(list, report)
 		}
 	}
 	return list
 }
 
-// unsent gives a phone's word, the first time that it is asked to.
-func (f *feed) unsent(phone event.PhoneID, w *word) post.SignedWord {
-	if w == nil || f.toldWords[phone] == w {
+// unsent gives a phone's word, the first time that it is asked to. To spare the air, it gives only enough to keep the phone heard.
+func (f *feed) unsent(phone event.PhoneID, w *word, now time.Duration, sparing bool) post.SignedWord {
+	if told := f.toldWords[phone]; w == nil || told == w || sparing && told != nil && now-told.came < signEvery {
 		return nil
 	}
 	if f.toldWords == nil {

@@ -201,7 +201,7 @@ func TestACongestedHubLetsDosesTrickleThrough(t *testing.T) {
 			t.Fatal("the first dose is held back")
 		}
 	}
-	if sent > 12 {
+	if sent > 6 {
 		t.Errorf("it sent %d batches in 10 s", sent)
 	}
 }

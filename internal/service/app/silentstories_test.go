@@ -80,7 +80,7 @@ func (w *silentWard) judge(healed bool) {
 		key, given := patientKey(i), i < len(w.doses)
 		wrong := func(due bool) bool { return given && due || healed && !given && !due }
 		if !w.down && (given || healed) && wrong(plainlyDue(w.ordersOnServer(key))) {
-			w.t.Fatalf("the server: the dose of %s was given: %v, and is plainly due: %v", key, given, given)
+			w.t.Fatalf("the server: the dose of %s was given: %v, and its order is %+v", key, given, w.ordersOnServer(key))
 		}
 		if healed && given && !w.serverHas(i) {
 			w.t.Fatalf("the dose of %s is lost", key)

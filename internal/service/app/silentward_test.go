@@ -21,6 +21,7 @@ type silentWard struct {
 	*testSite
 	random       *rand.Rand
 	nurses       []*nurse // who have not left
+	leaver       string
 	down         bool
 	rebuilt      bool
 	serversClock wrongClock
@@ -178,6 +179,7 @@ func (w *silentWard) leave(n *nurse) {
 	}
 	n.Close()
 	w.nurses = slices.DeleteFunc(w.nurses, func(other *nurse) bool { return other == n })
+	w.leaver = n.name
 	w.t.Log("she has gone; revoked:", revoke)
 	w.do(func(srv *server.Server) {
 		if revoke {
@@ -239,7 +241,14 @@ func (w *silentWard) mend() {
 	}
 }
 
+// heal has the operator write a leaver off again, if the server that knew was destroyed before any phone heard of it.
 func (w *silentWard) heal() {
 	w.mend()
-	w.pass(time.Minute)
+	w.pass(30 * time.Second)
+	w.do(func(srv *server.Server) {
+		if w.rebuilt && slices.Contains(srv.Snapshot().Standing().Unheard, w.leaver) {
+			must(0, srv.WriteOffPhone(w.leaver, true))
+		}
+	})
+	w.pass(30 * time.Second)
 }
