@@ -144,3 +144,9 @@ func (t *Table) Kept(h *Client, of event.Spans) event.Spans {
 	}
 	return of.Intersect(h.Holdings.Whole)
 }
+
+// IsConnected reports whether a phone has a session.
+func (t *Table) IsConnected(phone event.PhoneID) bool {
+	h := t.Line(phone)
+	return h != nil && h.Session != nil
+}

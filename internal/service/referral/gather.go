@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -45,14 +46,21 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 	}
 	g.drugs, g.versions, g.orders = list, list.Versions(), map[event.ID]drugs.Order{}
 	g.addLetter()
+	others, err := relatives(site, p)
+	if err != nil {
+		return Contents{}, err
+	}
 	g.addArrival()
+	g.addPerson(others)
 	g.addAllergies(records)
 	g.addTriageAndTasks()
 	g.addOrders()
 	g.addDoses()
 	g.addMeasurements()
-	if err := g.addWithdrawals(); err != nil {
-		return Contents{}, err
+	g.addWithdrawals(others)
+	g.balanced = map[event.ID]bool{}
+	for _, r := range g.ofThisStay() {
+		g.balanced[r.ID] = flowsheet.InBalance(r)
 	}
 	for _, r := range records {
 		if !g.current[r.ID] {
@@ -78,6 +86,7 @@ type gatherer struct {
 	offered   []drugs.Order
 	own       map[event.ID]*record.Record // the records that may travel
 	doubted   map[event.ID]bool           // those that may be another patient's
+	balanced  map[event.ID]bool           // those that count in this stay's fluid balance
 	current   map[event.ID]bool           // those that are in Current, and so not in History
 }
 
@@ -166,6 +175,32 @@ func (g *gatherer) addArrival() {
 	}
 }
 
+// addPerson says whom the file is for, and on which other wristbands they were once registered.
+func (g *gatherer) addPerson(relatives []*clinic.Patient) {
+	l := g.id.likeness(g.patient, relatives)
+	g.Cover.Person, g.Cover.Unregistered, g.Cover.Others = l.self, l.unregistered, record.Tail(l.others, mostWristbands)
+	if l.candidates > 1 {
+		g.Cover.Person = "" // a guess is not passed on as sure
+	}
+	own, first := map[event.ID]bool{}, opener(g.patient)
+	for _, r := range g.patient.Timeline {
+		own[r.ID] = r.Kind == record.KindRegister || r == first
+	}
+	for _, p := range append(slices.Clone(relatives), g.patient) {
+		for _, r := range p.Timeline {
+			switch {
+			case r.Kind == record.KindSplit && slices.ContainsFunc(r.MovedRecords(), func(id event.ID) bool { return own[id] }):
+				from, into := r.Merged()
+				g.Former = record.Head(appendNew(g.Former, from, into), mostWristbands)
+			case own[r.ID] && r.Refiled != "":
+				g.Former = record.Head(appendNew(g.Former, r.WrittenKey(record.PatientType)), mostWristbands)
+			case r.Kind == record.KindRegister && p != g.patient && l.struck(g.id.person(r)):
+				g.Former = record.Head(appendNew(g.Former, p.Key), mostWristbands)
+			}
+		}
+	}
+}
+
 // line gives a record as it was written.
 func (g *gatherer) line(r *record.Record) Line {
 	by := cmp.Or(r.Field("by"), record.Site(g.site).AuthorOf(r.ID))
@@ -188,6 +223,9 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	}
 	if r.Kind == record.KindTransfusion {
 		line.Body = g.withHazards(r)
+	}
+	if g.balanced[r.ID] && r.Kind != record.KindReferred {
+		line.Body = withField(line.Body, record.FieldBalanced, true)
 	}
 	if order := g.endedBy(r); order != nil {
 		line.Ends, line.Course = g.id.original(order), g.id.abroad(g.orders[order.ID].Course())
