@@ -4,7 +4,7 @@
 
 **Cause.** A hub took two answers of over 0.6 s for a full channel, and held every post back for the sake of copies. Links that only delay look the same, and so few phones do not fill a channel.
 
-**Fix.** Only a hub with 24 members holds posts back, and it still sends records of care at 25 kB a second, which is about 3% of a 20 Mbit/s channel.
+**Fix.** Only a hub with 24 members holds posts back, and it still sends records of care at 25 kB a second, which is about 3% of a 20 Mbit/s channel. If they need more, it stops that for a minute.
 
 **Test.** `views_settle` times the live view with the roaming delay on again. Where the links and disks alone can take over 2 s, it allows just their time: two hops of up to 1.2 s cannot take 2 s.
 `live-seen-after-phones-roam` fails on 25 seeds of 30 without the fix, and on none with it. With the drawn delay of 0.5 s, where the limit is exactly 2 s, it is 8 and none.

@@ -19,3 +19,8 @@ A form's call has a random number, and the signed answer lists that chart's post
 
 **Cost.** A phone signs once for each record of care, and every 30 s. Each of its ward's apps is sent that, and checks it.
 With 180 phones and 60 writes a second (`channel-jams` without its jam), an outage took 57% of the air, against 55% before. That is one run of each.
+`outage-begins` took 73% against 69%, with the same delays.
+
+**It slows the recovery from a jam (R8).** In `channel-jams`, on a loaded machine, copies took 3 to 13 s at p99 in eight runs before, and 11 to 22 s in five after. Side by side it was 10 against 22 s, and 13 against 20.
+The 18 phones that are destroyed there took up to 6 uncopied writes with them, against up to 1. A congested hub now sends only enough words to keep phones heard, which did not measurably help. Nor did leaving out R19's trickle close the gap (8 s against 4).
+The guess is that each new subscription is sent every word afresh. Having it name the words that it has was not tried.

@@ -180,7 +180,11 @@ func (r *RollCall) Silences(roll Result, heardBefore func(line event.PhoneID) ti
 // only if that clock is corrected, so that whatever is worked out from it can be cached.
 func (r *RollCall) siteTime(mono time.Duration) int64 {
 	const rounding = 1000
-	if origin := r.clock.Believed() - r.clock.Now.Mono.Milliseconds(); max(origin-r.origin, r.origin-origin) > rounding {
+	now := r.clock.Believed()
+	if r.clock.Agreed() == 0 { // any of the clocks may be the right one, and the later time doubts more
+		now = max(now, r.clock.Poll.Phones(r.clock.Now.Mono))
+	}
+	if origin := now - r.clock.Now.Mono.Milliseconds(); max(origin-r.origin, r.origin-origin) > rounding {
 		r.origin = origin
 	}
 	return r.origin + mono.Milliseconds()

@@ -31,7 +31,11 @@ var (
 //
 // Nobody gives a dose on a phone that they took out of a pocket in a dead spot, since nothing can show that.
 func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
-	for seed := *firstSilentStory; seed < *firstSilentStory+*silentStories; seed++ {
+	seeds := []int{1551, 313583} // each found a rare bug
+	for i := range *silentStories {
+		seeds = append(seeds, *firstSilentStory+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

@@ -52,7 +52,7 @@ func (c *wrongClock) source() clock.Source {
 func patientKey(i int) string { return fmt.Sprint("P-", i) }
 
 func newSilentWard(t *testing.T, random *rand.Rand) *silentWard {
-	time.Sleep(25 * 365 * 24 * time.Hour) // a bubble begins in 2000, which is the date of a clock that was reset
+	time.Sleep(26 * 365 * 24 * time.Hour) // a bubble begins in 2000, and a clock from before 2025 has no vote
 	w := &silentWard{testSite: newTestSite(t, 1024), random: random}
 	w.stop()
 	w.mu.Lock()
