@@ -50,4 +50,4 @@ Its failed reads are of the chart cache, and only one clock is wrong at a time. 
 0.7.0 fails 76 of the first 100 stories: first on the server in 44, on a form in 30, and on a board in 2. On this code it found N940, N941, N946 and a hole in the fix of R4.
 
 Of over 21,500 fresh stories, four failed. One was N946. In three the doubt was right: a leaver's write-off had been destroyed with its server, so the story's operator now repeats it.
-Those runs, and that of 0.7.0, were dated a week before 2025, when no clock has a vote. So they never tried a corrected clock. The stories are now dated later, and 2,000 of those have passed. **The 20,000 have yet to be played again.**
+Those runs, and that of 0.7.0, were dated a week before 2025, when no clock has a vote. So they never tried a corrected clock. The stories are now dated later, and 4,000 of those have passed. **The 20,000 have yet to be played again.**
