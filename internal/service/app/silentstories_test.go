@@ -31,7 +31,11 @@ var (
 //
 // Nobody gives a dose on a phone that they took out of a pocket in a dead spot, since nothing can show that.
 func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
-	for seed := *firstSilentStory; seed < *firstSilentStory+*silentStories; seed++ {
+	seeds := []int{1551, 313583} // each found a rare bug
+	for i := range *silentStories {
+		seeds = append(seeds, *firstSilentStory+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -80,7 +84,7 @@ func (w *silentWard) judge(healed bool) {
 		key, given := patientKey(i), i < len(w.doses)
 		wrong := func(due bool) bool { return given && due || healed && !given && !due }
 		if !w.down && (given || healed) && wrong(plainlyDue(w.ordersOnServer(key))) {
-			w.t.Fatalf("the server: the dose of %s was given: %v, and is plainly due: %v", key, given, given)
+			w.t.Fatalf("the server: the dose of %s was given: %v, and its order is %+v", key, given, w.ordersOnServer(key))
 		}
 		if healed && given && !w.serverHas(i) {
 			w.t.Fatalf("the dose of %s is lost", key)

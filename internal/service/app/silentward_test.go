@@ -21,6 +21,7 @@ type silentWard struct {
 	*testSite
 	random       *rand.Rand
 	nurses       []*nurse // who have not left
+	leaver       string
 	down         bool
 	rebuilt      bool
 	serversClock wrongClock
@@ -51,7 +52,7 @@ func (c *wrongClock) source() clock.Source {
 func patientKey(i int) string { return fmt.Sprint("P-", i) }
 
 func newSilentWard(t *testing.T, random *rand.Rand) *silentWard {
-	time.Sleep(25 * 365 * 24 * time.Hour) // a bubble begins in 2000, which is the date of a clock that was reset
+	time.Sleep(26 * 365 * 24 * time.Hour) // a bubble begins in 2000, and a clock from before 2025 has no vote
 	w := &silentWard{testSite: newTestSite(t, 1024), random: random}
 	w.stop()
 	w.mu.Lock()
@@ -178,6 +179,7 @@ func (w *silentWard) leave(n *nurse) {
 	}
 	n.Close()
 	w.nurses = slices.DeleteFunc(w.nurses, func(other *nurse) bool { return other == n })
+	w.leaver = n.name
 	w.t.Log("she has gone; revoked:", revoke)
 	w.do(func(srv *server.Server) {
 		if revoke {
@@ -239,7 +241,14 @@ func (w *silentWard) mend() {
 	}
 }
 
+// heal has the operator write a leaver off again, if the server that knew was destroyed before any phone heard of it.
 func (w *silentWard) heal() {
 	w.mend()
-	w.pass(time.Minute)
+	w.pass(30 * time.Second)
+	w.do(func(srv *server.Server) {
+		if w.rebuilt && slices.Contains(srv.Snapshot().Standing().Unheard, w.leaver) {
+			must(0, srv.WriteOffPhone(w.leaver, true))
+		}
+	})
+	w.pass(30 * time.Second)
 }
