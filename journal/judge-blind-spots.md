@@ -23,6 +23,8 @@ In capitals, 0.7.0 fails 75 of 100 stories from seed 32000000. This code's first
 
 With R9 fixed too, 10,000 fresh stories from seed 31000000 had one unmarked wrong answer, which was more of N763. In capitals, 8,000 from seed 32000000 had one, N765.
 
+With the presses on To sort, 25,000 stories from seed 42000000 had seven wrong answers, 25,000 from 43000000 had two, and 15,000 in capitals from 44000000 had two. Each run had the fixes for the one before (N951, N952 and N954). The 1,068 plain stories above still end with 202 alerts, and 9 under To sort.
+
 **A wrong count.** Alerts were at first counted when a story was last judged, which gave 0.7.0 only 198. A story that has failed is judged no more, so they are now counted at the end.
 
 **Still not judged.** Lost pages, reads in the middle of a rebuild, the forms' JavaScript and the papers' layout. Nor are the times of doses, or unfit blood, after a clock has jumped.

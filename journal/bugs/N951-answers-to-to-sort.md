@@ -12,6 +12,7 @@
 | 44007296 | An old stay's order was offered again. | A slow clock dated the return before that stay's own arrival. | The same. |
 | 44007286 | A patient who had come back, and left again, stayed on the board. | The answer does not say which of two discharges it follows. | They stay, with an alert that names the second. |
 | 45001481 | The last stay's vital signs flagged the new one. | A filing settled the vital signs that it did not list, though a fast clock kept them in the later stay. | They are asked about next. |
+| 30106437 | A patient who was back had no flag. | Undated vital signs had been called paperwork before the return was typed. | They go by their time, once staff say that the patient was back by then. |
 
 **Tests.** Each of those stories is in `TestStoriesThatOnceFailed`.
 

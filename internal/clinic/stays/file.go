@@ -108,12 +108,18 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	}
 	// Whoever had not heard of the discharge could not have known that the patient might be back. And paperwork that gives
 	// a time of care after the discharge contradicts itself.
-	if end := periods[at].Discharge; end != nil && c.after(r, end) && (!c.knew(r, end) || r.DoneEarlier() && showsPresence(r)) {
+	if end := periods[at].Discharge; end != nil && c.after(r, end) && (!c.knew(r, end) || showsPresence(r) && (r.DoneEarlier() || c.sinceUnseenReturn(r, periods))) {
 		at, _ = c.periodByTime(r, periods)
 		back := periods[at].arrivals
 		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0]) && !c.knew(r, end)
 	}
 	return at, sure || !showsPresence(r)
+}
+
+// sinceUnseenReturn reports whether a record was written when the patient was back, as staff have only since said.
+func (c *Chart) sinceUnseenReturn(r *record.Record, periods []*Stay) bool {
+	back := periods[len(periods)-1].arrivals
+	return len(back) > 0 && c.names.filed[back[0]] != nil && r.CareTime() >= back[0].CareTime() && !c.knew(r, back[0])
 }
 
 // periodByTime is periodOf for a record that names no stay.
