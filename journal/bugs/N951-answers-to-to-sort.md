@@ -17,3 +17,7 @@
 **Tests.** Each of those stories is in `TestStoriesThatOnceFailed`.
 
 **Cost.** None known.
+
+**What failed.** The fix for 44007296 at first moved every such return past the last discharge, which ended a true dispute (seed 46001368). One that already follows a discharge now stays where it is.
+
+**The common cause remains.** An answer says that a stay is new, and not which discharge it follows. So others are to be expected.

@@ -55,6 +55,9 @@ func (c *Chart) afterTheirDischarges(landmarks record.History) record.History {
 	returns := slices.DeleteFunc(slices.Clone(landmarks), func(r *record.Record) bool { return c.names.filed[r] != r || !r.UncheckedTime() })
 	for _, r := range record.Tail(returns, record.LeastReach) {
 		from := slices.Index(landmarks, r)
+		if earlier := landmarks[:from].Of(record.KindDischarge).Last(); earlier != nil && c.knew(r, earlier) {
+			continue // staff may only have meant that it follows that one
+		}
 		for to := len(landmarks) - 1; to > from; to-- {
 			if d := landmarks[to]; d.Kind == record.KindDischarge && c.MayBeLater(r, d) && c.knew(c.names.filings[r.ID], d) {
 				landmarks = slices.Insert(slices.Delete(landmarks, from, from+1), to, r)

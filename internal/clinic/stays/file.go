@@ -276,6 +276,10 @@ func (c *Chart) doubtStraddled(s *Stay, discharges record.History) {
 	}
 	care := slices.DeleteFunc(s.Records.Of(Kinds...), func(r *record.Record) bool { return !showsPresence(r) && !r.Admits() })
 	own := s.Records.Of(record.KindDischarge)
+	var measured record.History // which would be in an open stay's flowsheet
+	if s.Discharge == nil {
+		measured = s.Records.Of(record.KindFluids, record.KindLabs)
+	}
 	for _, d := range discharges {
 		follows := func(r *record.Record) bool { return c.after(r, d) || c.typedUp[d] && r.CareTime() > d.CareTime() }
 		ofEarlierStay := c.stayOf[d] != nil
@@ -283,7 +287,7 @@ func (c *Chart) doubtStraddled(s *Stay, discharges record.History) {
 		if ofEarlierStay && c.saidToFollow(s, d) || !ofEarlierStay && !inside {
 			continue
 		}
-		for _, r := range care {
+		for _, r := range slices.Concat(care, measured) {
 			if follows(r) || c.names.filed[r] != nil || c.isSettled(r) {
 				continue
 			}
