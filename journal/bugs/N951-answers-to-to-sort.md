@@ -12,7 +12,12 @@
 | 44007296 | An old stay's order was offered again. | A slow clock dated the return before that stay's own arrival. | The same. |
 | 44007286 | A patient who had come back, and left again, stayed on the board. | The answer does not say which of two discharges it follows. | They stay, with an alert that names the second. |
 | 45001481 | The last stay's vital signs flagged the new one. | A filing settled the vital signs that it did not list, though a fast clock kept them in the later stay. | They are asked about next. |
+| 30106437 | A patient who was back had no flag. | Undated vital signs had been called paperwork before the return was typed. | They go by their time, once staff say that the patient was back by then. |
 
 **Tests.** Each of those stories is in `TestStoriesThatOnceFailed`.
 
 **Cost.** None known.
+
+**What failed.** The fix for 44007296 at first moved every such return past the last discharge, which ended a true dispute (seed 46001368). One that already follows a discharge now stays where it is.
+
+**The common cause remains.** An answer says that a stay is new, and not which discharge it follows. So others are to be expected.
