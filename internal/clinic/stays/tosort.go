@@ -36,8 +36,12 @@ func (c *Chart) ToSort(in *record.Inbox, say record.Describer) []ToSort {
 	item := ToSort{Earlier: earlier.Discharge.ID, Later: New}
 	headline := phrase.Say("alert.mayBeBack")
 	if last.Discharge == nil && !last.mayBePaperwork {
-		item.Later = last.ID.String()
 		headline = phrase.Say("alert.betweenStays")
+	}
+	// If only some care is in doubt, and not the arrival, calling that care new would begin one more stay.
+	arrived := len(last.arrivals) > 0 && !slices.ContainsFunc(last.arrivals, func(r *record.Record) bool { return c.unfiled[r] })
+	if last.Discharge == nil && (!last.mayBePaperwork || arrived) {
+		item.Later = last.ID.String()
 	}
 	records := record.History(slices.Compact(slices.SortedFunc(slices.Values(last.unfiled), record.ByTimeOfCare)))
 	for _, r := range record.Head(records, mostListed) {
@@ -97,7 +101,8 @@ func (c *Chart) LastDischarge() *record.Record {
 }
 
 // settled gives a test for the doubtful records that staff have dealt with, though no filing lists them. Acknowledging the
-// alert accepts the chart as it was shown. Any filing covers the vital signs that were written before it.
+// alert accepts the chart as it was shown. Any filing covers the vital signs that were written before it, unless a
+// wrong clock may have parted them from the care that it lists.
 func (c *Chart) settled() func(*record.Record) bool {
 	acks := slices.DeleteFunc(c.history.Of(record.KindAcknowledge), func(r *record.Record) bool {
 		return !strings.HasPrefix(r.Field("alert"), record.AlertStay+":")
@@ -107,7 +112,7 @@ func (c *Chart) settled() func(*record.Record) bool {
 		knew := func(ack *record.Record) bool { return c.knew(ack, r) }
 		followed := func(filing *record.Record) bool { return c.typedAfter(filing, r) }
 		return slices.ContainsFunc(record.Tail(acks, record.LeastReach), knew) ||
-			isVitals(r) && slices.ContainsFunc(record.Tail(filings, record.LeastReach), followed)
+			isVitals(r) && !r.Misdated() && slices.ContainsFunc(record.Tail(filings, record.LeastReach), followed)
 	}
 }
 

@@ -70,7 +70,11 @@ func (c *Chart) journey(site record.Site) journey {
 		j.home.Bed = ""
 		first := cmp.Or(s.firstEssential(), s.Arrival)
 		if i > 0 && (c.names.filed[s.Arrival] != nil || !c.IsAbout(first, c.Stays[i-1].Arrival.Band())) {
-			j.to(Place{Ward: site.WardOf(first)})
+			ward := site.WardOf(first)
+			if filing := c.names.filings[s.Arrival.ID]; ward == "" && filing != nil { // an outside system is in no ward
+				ward = site.WardOf(filing)
+			}
+			j.to(Place{Ward: ward})
 		}
 		for _, r := range slices.Concat(s.Landmarks.Of(record.KindRegister), s.Landmarks.Of(record.KindMove)) {
 			if c.isCurrent(r) {
@@ -159,6 +163,27 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery, record.KindFluids), carriedOver) {
 		advice := phrase.Say("alert.overruled")
 		in.Raise(record.AlertStay, advice, record.History{d.discharge}, PlaceInWords)
+	}
+}
+
+// RaiseSpareDischarge raises a second discharge that no arrival accounts for, if it may have ended the return that staff have
+// confirmed. They may only have meant that the patient came back after the first. Any care that surely follows it settles that.
+func (c *Chart) RaiseSpareDischarge(in *record.Inbox, say record.Describer) {
+	last := c.Last()
+	if len(c.Stays) < 2 || last.Discharge != nil || c.names.filed[last.Arrival] == nil {
+		return
+	}
+	before := c.Stays[len(c.Stays)-2]
+	discharges := before.Landmarks.Of(record.KindDischarge)
+	if len(discharges) < 2 || !before.Unconfirmed {
+		return
+	}
+	for _, spare := range record.Tail(discharges, record.LeastReach) {
+		follows := func(r *record.Record) bool { return (r == last.Arrival || showsPresence(r)) && c.surelyAfter(r, spare) }
+		if !slices.ContainsFunc(last.Records, follows) {
+			in.Raise(record.AlertPlace, phrase.Say("alert.place"), record.History{last.Arrival, spare}, say)
+			return
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -33,6 +34,13 @@ type Letter struct {
 
 // A Cover is what a receiver reads before taking a referral in. It then stays on the chart, as a record.
 type Cover struct {
+	// Person names the patient's first registration, at whichever site. If the sender had merged two people, the file is of this one.
+	Person string `json:"referred_person,omitempty"`
+	// Unregistered names the registrations that were struck off their chart, at any site.
+	Unregistered []string `json:"unregistered,omitempty"`
+	// Others names those of the people whom a split or an undone merge has told them from.
+	Others []string `json:"others,omitempty"`
+
 	Letter
 	Wristband string `json:"wristband"`
 	Name      string `json:"name"`
@@ -69,7 +77,7 @@ type Contents struct {
 	History []Line `json:"history"`
 	// Merged has all the patient's wristbands at the sender.
 	Merged []string `json:"merged,omitempty"`
-	// Former has those that they had at the sites that they came from.
+	// Former has those that they had at the sites that they came from, or before a split.
 	Former []string `json:"former,omitempty"`
 	// Amendments names the splits, and undone corrections and merges, that the sender had. A withdrawal by one of these that the
 	// file does not repeat has been undone.
@@ -135,9 +143,12 @@ func (c Cover) Says() phrase.Phrase {
 }
 
 // offerInWords puts one of a cover's Orders in words.
-func offerInWords(r *record.Record) phrase.Phrase {
+func offerInWords(r *record.Record, zone *time.Location) phrase.Phrase {
+	r.Zone = zone
+	order := drugs.ReadOrder(r)
 	state := phrase.Join(phrase.Colon, phrase.Label("referral.state", r.Field("state")), r.Field("reason"))
 	remarks := phrase.Join(phrase.Semicolon, state, phrase.When(r.Field(record.FieldDoubt) != "", phrase.Say("referral.doubted")),
 		phrase.Label("referral.passedOn", r.Field(record.FieldOriginSite)))
-	return phrase.Join(" ", drugs.ReadOrder(r).Summary(), phrase.Bracketed(remarks))
+	return phrase.Join(" ", order.Summary(), phrase.When(order.StartsAt != order.Time, phrase.Label("order.from", r.Zoned(order.StartsAt))),
+		phrase.When(order.EndsAt != 0, phrase.Label("order.until", r.Zoned(order.EndsAt))), phrase.Bracketed(remarks))
 }
