@@ -43,7 +43,7 @@ These come from reading the changelog, the journal and the earlier manuals. "Wor
 | P21 Order across a damaged outbox | Mended, if holders bring the writes and the phone's clock agrees | [M14](bugs/M14-lost-writes-listed-last.md) |
 | P25 A chart depends on the zone, drugs, wards and terms | The price of features and fixes. The changelog gives those, but not this price. All four are on the roster, so servers still agree. | Changelog: 0.7.0's table of drugs, 0.6.0's records from two servers |
 | P42 A chart that is quiet for 14 days | Wording. The cut was at about eight hours before 0.7.0. | [Charts in a long rebuild](charts-in-a-long-rebuild.md) |
-| P45 1 GiB | The known cause is mended, but not tried at full size with all photos. **Open** at a very large site. | [K30](bugs/K30-long-missions-outgrow-the-server.md), [R12 and R13](bugs/R12-R36-open-at-scale-and-at-a-closing.md) |
+| P45 1 GiB | The known cause is mended, but not tried at full size with all photos. **Open** at a very large site. | [K30](bugs/K30-long-missions-outgrow-the-server.md), [R12](bugs/R12-connection-closed-in-a-first-fold.md), [R13](bugs/R13-nearly-full-phones-stall-the-server.md) |
 | P60 Damaged shares from 0.6.0 | **Open bug, R24,** with an expected failure. Mended for newer shares. | [K2](bugs/K2-search-for-right-symbols.md) |
 | P61 Form tokens pass the budget | The stated price of never counting a form twice | [Forms and the outbox](forms-and-the-outbox.md) |
 | P66 A forged archive that a server signed names no chart | A stated limit of the design. The archive is still refused. | [Checkpoints](checkpoints.md) |

@@ -14,6 +14,7 @@ Each row is one run.
 | 0.6.0, where each phone had made one write before the server started | 2.7 | 17 |
 | The same again | 5.8 | 24 |
 | This release | 87.6 | 155 |
+| This release, with that earlier write | 5.3 | 31 |
 
 The slow writes were not even `local`. On 0.6.0, the 31 phones that waited over 15 s all held slices of old pages. A dump of one such phone's stacks showed it in `recalled`.
 

@@ -55,10 +55,14 @@ func (r *Replicator) spreadBacklog(made delivery.Sources, round Round) {
 			want = want.Minus(r.history.Loose(page)) // it is about to be a page, which need not be sent again
 		}
 	}
+	roomy := map[event.Span]bool{}
 	r.spread(want, r.copies(func(c *clients.Session, lacked event.Spans) event.Spans {
 		page := lacked[0].First().Page()
-		if !r.lanes.Idle(c, delivery.Bulk) || r.othersTakeWhole(c, page) {
+		if !r.lanes.Idle(c, delivery.Bulk) || r.othersTakeWhole(c, page, roomy) {
 			return nil
+		}
+		if roomy[page] {
+			delete(roomy, page) // this keeper is one of those with room, and is about to have less
 		}
 		return r.sendCopies(made, c, delivery.Bulk, lacked.Within(page), c.Client.Space.Free, round.PhonesFull)
 	}))
@@ -66,7 +70,10 @@ func (r *Replicator) spreadBacklog(made delivery.Sources, round Round) {
 
 // othersTakeWhole reports whether a keeper lacks the room for a page as it is stored, and plenty of fast ones have it.
 // Part of a page would have to be compressed afresh, for that keeper alone.
-func (r *Replicator) othersTakeWhole(c *clients.Session, page event.Span) bool {
+//
+// It notes in roomy whether plenty have room for each page. At a nearly full site a round tries every phone, and each try
+// would otherwise visit every other.
+func (r *Replicator) othersTakeWhole(c *clients.Session, page event.Span, roomy map[event.Span]bool) bool {
 	const plenty = 4 * event.SafeCopies
 	items := r.history.Runs.InPage(page)
 	i := slices.IndexFunc(items, history.IsPage)
@@ -79,14 +86,18 @@ func (r *Replicator) othersTakeWhole(c *clients.Session, page event.Span) bool {
 	if hasRoom(c.Client) {
 		return false
 	}
+	if answer, known := roomy[page]; known {
+		return answer
+	}
 	others := 0
 	for other := range r.Keepers {
 		if hasRoom(other.Client) && !other.Client.Slow() && !other.Released.Overlaps(page) {
 			others++
 		}
 		if others == plenty {
-			return true
+			break
 		}
 	}
-	return false
+	roomy[page] = others == plenty
+	return roomy[page]
 }

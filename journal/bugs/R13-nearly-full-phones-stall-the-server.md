@@ -1,0 +1,15 @@
+# R13. 2,000 nearly full phones stall the server
+
+**Found by** a review of the project's own records. A backlog had taken 200 s to come in, and 0.5.0's server had reached 3.4 GB. **One stall is found and fixed. The memory of such a rebuild has not been measured again.**
+
+**Repeated smaller.** The machine was too busy for all of `ten-times`. It ran with its 2,000 phones, none of them native, 3.6 million writes and budgets of 0.7 MB.
+The history went in at about 15,000 writes a second as far as 3.4 million. Then it stopped, and the drill gave up on a phone that had waited two minutes for a stamp.
+
+**Cause.** Before a keeper with no room for a whole page is sent part of it, the server looks for twelve others that have the room. Where few do, a round of copies tries every phone, and each try visited every other.
+That is four million visits in each round, on the loop that stamps. It was over nine tenths of the loop's time in most profiles of the next four minutes.
+
+**Fix.** A round looks once for each page, and again only after it has used one of those with room. It sends what it did before.
+
+**Test.** `TestARoundOfCopiesAmongNearlyFullPhonesDoesNotStallTheServer` takes under a second, and minutes without the fix.
+
+**Wrong guess.** Two earlier runs had also given up on a phone, after 65,536 and 1.6 million writes, and were put down to the machine's load. They had no profile, so whether they met this is not known.
