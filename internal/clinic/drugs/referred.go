@@ -84,9 +84,14 @@ func (l *List) inheritDoses() {
 	}
 }
 
-// guessedFor reports whether a dose came from another course than that of the order which it is filed under.
+// guessedFor reports whether a dose came from another course than that of the order which it is filed under, or from none
+// and its sender's order did not wait after it.
 func (d *dose) guessedFor(o *order) bool {
-	return cmp.Or(d.record.Field(record.FieldCourse), o.course) != o.course
+	if course := d.record.Field(record.FieldCourse); course != "" {
+		return course != o.course
+	}
+	waited, known := o.delays[d.record.Identity()]
+	return known && !waited && d.record.Origin() != ""
 }
 
 // keepOwnRates has an infusion that staff typed here take no rate from another course, when they start it and give none.

@@ -25,7 +25,7 @@ type care struct {
 }
 
 func TestDrawnJourneysCarryOrdersAndVitalSigns(t *testing.T) {
-	drawJourneys(t, 50, (*journey).careStep, 372, 1018, 1647, 2507, 2772, 5701, 6426, 17152, 22204, 31029, 322007)
+	drawJourneys(t, 50, (*journey).careStep, 372, 1018, 1647, 2507, 2772, 5701, 6426, 17152, 22204, 31029, 322007, 2002680, 2004664)
 }
 
 func (j *journey) careStep() {

@@ -188,6 +188,21 @@ func (s siteID) addRelative(l *likeness, other *clinic.Patient) {
 	}
 }
 
+// sharedWristband gives the one of a chart's that has a registration in common with a file. It still will if a merge is undone.
+func (s siteID) sharedWristband(p *clinic.Patient, file likeness) string {
+	key := ""
+	for _, r := range p.Timeline {
+		switch name := s.person(r); {
+		case r.Kind != record.KindRegister:
+		case name == file.self:
+			return r.Key(record.PatientType)
+		case file.knows(name):
+			key = cmp.Or(key, r.Key(record.PatientType))
+		}
+	}
+	return cmp.Or(key, keyOfChart(p))
+}
+
 // introduces reports whether a record is an arrival that says who has come.
 func introduces(r *record.Record) bool {
 	return r.Kind == record.KindRegister && r.Admits() && identity.Describes(r)

@@ -57,8 +57,9 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 		return slices.ContainsFunc(c.worn(), func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
 	}
 	for _, p := range doubted {
-		at.doubted = append(at.doubted, p.Key)
-		at.notice = phrase.Join(" ", at.notice, phrase.When(len(theirs) == 0, clinic.MayBeOnePerson(p.Key)+"."))
+		key := idOf(to.Key).sharedWristband(p, c.likeness())
+		at.doubted = append(at.doubted, key)
+		at.notice = phrase.Join(" ", at.notice, phrase.When(len(theirs) == 0, clinic.MayBeOnePerson(key)+"."))
 	}
 	strangers = slices.DeleteFunc(strangers, func(p *clinic.Patient) bool { return !slices.ContainsFunc(p.Keys, wears) })
 	at.wearers = slices.DeleteFunc(append(strangers, doubted...), func(p *clinic.Patient) bool { return !p.InCare() })
