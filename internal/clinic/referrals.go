@@ -75,12 +75,12 @@ func MayBeOnePerson(key string) phrase.Phrase { return phrase.Label("alert.mayBe
 // takenInApart raises each such chart once, until the two are merged.
 func (p person) takenInApart(in *record.Inbox) {
 	met := slices.Clone(p.Keys)
-	for _, cover := range p.Covers() {
-		for _, other := range record.Head(cover.Get(record.FieldMayBe).Array(), record.LeastReach) {
+	for _, r := range slices.Concat(p.Covers(), p.Of(record.KindTask)) {
+		for _, other := range record.Head(r.Get(record.FieldMayBe).Array(), record.LeastReach) {
 			if !slices.Contains(met, other.Str) {
 				met = append(met, other.Str)
-				id := record.AlertID(record.AlertReferral, record.History{cover}) + ":" + other.Str
-				alert := record.Alert{ID: id, Kind: record.AlertReferral, Entity: in.Entity, Time: cover.Written(), Events: []event.ID{cover.ID}, Acknowledged: in.Acked[id]}
+				id := record.AlertID(record.AlertReferral, record.History{r}) + ":" + other.Str
+				alert := record.Alert{ID: id, Kind: record.AlertReferral, Entity: in.Entity, Time: r.Written(), Events: []event.ID{r.ID}, Acknowledged: in.Acked[id]}
 				in.Add(alert, func() phrase.Phrase { return MayBeOnePerson(other.Str) + "." })
 			}
 		}

@@ -26,7 +26,7 @@ const (
 	FieldRecorder   = "referred_recorder" // who typed the original in the name of another
 	FieldNoPIN      = "referred_no_pin"   // true if its writer gave no PIN
 	FieldBehind     = "clock_behind"      // on a cover, the milliseconds by which its sender's clock had been slow
-	FieldMayBe      = "may_be"            // on a cover, the wristbands of other charts that may be its patient's
+	FieldMayBe      = "may_be"            // on a cover or a task, the wristbands of other charts that may be its patient's
 	FieldBalanced   = "referred_balanced" // true inside a transfusion or an operation that was in its site's fluid balance
 	FieldFirst      = "referred_first"    // true on an arrival or a merge that was written on an empty chart
 )

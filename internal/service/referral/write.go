@@ -71,6 +71,8 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 	if in.newest {
 		w.undoWithdrawals()
 		w.writeCover(carer)
+	} else {
+		w.noteNewDoubts(carer)
 	}
 	return w
 }
@@ -125,6 +127,16 @@ func (w *writer) pointWearersHere(carer string) {
 		if !told && !slices.ContainsFunc(wearer.Open.Recorded, open) {
 			body := fields{"task": tasks.Referral, "text": w.Patient, "stay": wearer.Stay, "by": carer, "made": w.Cover.Made}
 			w.writeOn(record.KindTask, body, wearer.Key)
+		}
+	}
+}
+
+// noteNewDoubts names the charts in dispute that no cover does. A split may have moved the other person since the newest file.
+func (w *writer) noteNewDoubts(carer string) {
+	for _, key := range w.doubted {
+		names := func(r *record.Record) bool { return slices.Contains(texts(r, record.FieldMayBe), key) }
+		if !slices.ContainsFunc(w.here.records, names) {
+			w.write(record.KindTask, fields{"task": tasks.Referral, "text": key, record.FieldMayBe: []string{key}, "by": carer, "made": w.Cover.Made})
 		}
 	}
 }
