@@ -23,7 +23,7 @@ A person is the registration that first described them. Each file names it, and 
 
 Undoing the receiver's merge when the sender undoes its own was considered, and not built. An old file could then part a chart that is rightly one, and no other correction by a sender acts without the receiver's staff.
 
-The judge also found that the third reuse of a number left no spare wristband, so the file was refused. There are now 15. Three more of some 18,000 stories had an alert that named the wrong wristband, after a later split or undone merge. An alert now names the wristband with the shared registration, and any later file names it afresh.
+The judge also found that the third reuse of a number left no spare wristband, so the file was refused. There are now 15. Three more of some 18,000 stories had an alert that named the wrong wristband, after a later split or undone merge. An alert now names the wristband with the shared registration, and any later file names it afresh. In seed 4001696, a patient who had changed wristband twice lost their chart to one who was merged in later. Wristbands are now followed in the order in which they joined.
 
 ## What remains
 

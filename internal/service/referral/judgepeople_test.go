@@ -60,7 +60,7 @@ func TestDrawnCrowdsKeepEachPersonOnTheirOwnChart(t *testing.T) {
 		for len(j.steps) < 40 && !j.t.Failed() {
 			c.step()
 		}
-	}, 481, 963, 2258, 2562, 2750, 3227, 3368, 3410, 3440, 2003116, 3004426, 3008095)
+	}, 481, 963, 2258, 2562, 2750, 3227, 3368, 3410, 3440, 2003116, 3004426, 3008095, 4001696)
 }
 
 func (c *crowd) newcomer(name string) *somebody {

@@ -216,7 +216,7 @@ func texts(r *record.Record, field string) (all []string) {
 }
 
 // opener gives the first registration that describes somebody, of the wristband that the others were merged into, or else of
-// the nearest to it. A chart that describes nobody has its first record instead, and one that is all struck has nil.
+// the first to join it. A chart that describes nobody has its first record instead, and one that is all struck has nil.
 func opener(p *clinic.Patient) *record.Record {
 	timeline := record.History(p.Timeline)
 	described := slices.DeleteFunc(timeline.Of(record.KindRegister), func(r *record.Record) bool { return !identity.Describes(r) })
@@ -225,9 +225,9 @@ func opener(p *clinic.Patient) *record.Record {
 		if own := slices.IndexFunc(described, func(r *record.Record) bool { return r.Band() == bands[i] }); own >= 0 {
 			return described[own]
 		}
-		for _, merge := range merges {
-			if from, into := merge.Merged(); record.KeyOf(into) == bands[i] {
-				bands = appendNew(bands, record.KeyOf(from))
+		for _, merge := range slices.Backward(merges) {
+			if from, into := merge.Merged(); record.KeyOf(into) == bands[i] && !slices.Contains(bands, record.KeyOf(from)) {
+				bands = slices.Insert(bands, i+1, record.KeyOf(from))
 			}
 		}
 	}
