@@ -188,6 +188,21 @@ func (s siteID) addRelative(l *likeness, other *clinic.Patient) {
 	}
 }
 
+// sharedWristband gives the one of a chart's that has a registration in common with a file. It still will if a merge is undone.
+func (s siteID) sharedWristband(p *clinic.Patient, file likeness) string {
+	key := ""
+	for _, r := range p.Timeline {
+		switch name := s.person(r); {
+		case r.Kind != record.KindRegister:
+		case name == file.self:
+			return r.Key(record.PatientType)
+		case file.knows(name):
+			key = cmp.Or(key, r.Key(record.PatientType))
+		}
+	}
+	return cmp.Or(key, keyOfChart(p))
+}
+
 // introduces reports whether a record is an arrival that says who has come.
 func introduces(r *record.Record) bool {
 	return r.Kind == record.KindRegister && r.Admits() && identity.Describes(r)
@@ -201,7 +216,7 @@ func texts(r *record.Record, field string) (all []string) {
 }
 
 // opener gives the first registration that describes somebody, of the wristband that the others were merged into, or else of
-// the nearest to it. A chart that describes nobody has its first record instead, and one that is all struck has nil.
+// the first to join it. A chart that describes nobody has its first record instead, and one that is all struck has nil.
 func opener(p *clinic.Patient) *record.Record {
 	timeline := record.History(p.Timeline)
 	described := slices.DeleteFunc(timeline.Of(record.KindRegister), func(r *record.Record) bool { return !identity.Describes(r) })
@@ -210,9 +225,9 @@ func opener(p *clinic.Patient) *record.Record {
 		if own := slices.IndexFunc(described, func(r *record.Record) bool { return r.Band() == bands[i] }); own >= 0 {
 			return described[own]
 		}
-		for _, merge := range merges {
-			if from, into := merge.Merged(); record.KeyOf(into) == bands[i] {
-				bands = appendNew(bands, record.KeyOf(from))
+		for _, merge := range slices.Backward(merges) {
+			if from, into := merge.Merged(); record.KeyOf(into) == bands[i] && !slices.Contains(bands, record.KeyOf(from)) {
+				bands = slices.Insert(bands, i+1, record.KeyOf(from))
 			}
 		}
 	}
