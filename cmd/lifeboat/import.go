@@ -91,7 +91,7 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 		survey.AsNew = o.asNew
 		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
 		if err == nil && survey.ForReview > 0 {
-			tell(cmd, "%d events are held for review, on this server alone; see `lifeboat review`, and keep the file until each is decided", survey.ForReview)
+			tell(cmd, "%d events are held for review, and are on three phones until each is decided; see `lifeboat review`", survey.ForReview)
 		}
 		return confirm(cmd, err, "All %d events are in the history, and safe.", events)
 	})

@@ -20,6 +20,10 @@ func (m Message) encrypted(key *run.Key) Message {
 		switch built := built.(type) {
 		case *wire.Shares, *wire.Seals, *wire.AskSample, *wire.Plan, *wire.Synced, *wire.Directory, *wire.Safe, *wire.Placed, *wire.Anchored:
 			return built, nil
+		case *wire.KeepDocket:
+			if key != nil {
+				return &wire.KeepDocket{Run: key.Encrypt(built.Run)}, nil
+			}
 		case *wire.Runs:
 			if key != nil {
 				return encryptRuns(*built, *key), nil

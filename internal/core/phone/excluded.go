@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
 )
 
@@ -17,6 +19,8 @@ const (
 	excludedBytes = 512 << 10
 	// maxMarks keeps a report within a message. The rest are listed as the first are released.
 	maxMarks = 32768
+	// Dockets take no more than one part in so many of the budget.
+	docketsPart = 4
 )
 
 func (p *Phone) mergeRoster(pieces []roster.Piece) error {
@@ -60,7 +64,9 @@ func (p *Phone) withholdExcluded() {
 func (p *Phone) excluded() (x wire.Excluded) {
 	var spans []event.Span
 	for _, it := range p.runStore.Withheld() {
-		spans = append(spans, it.Span)
+		if !run.IsDocket(it.Span) {
+			spans = append(spans, it.Span)
+		}
 		if len(x.Marks) < maxMarks {
 			x.Marks = append(x.Marks, it.Mark())
 		}
@@ -95,4 +101,19 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 func (p *Phone) onDropExcluded(m *wire.DropExcluded) {
 	p.runStore.DeleteWithheld(m.Marks)
 	p.reportSoon()
+}
+
+func (p *Phone) onKeepDocket(m *wire.KeepDocket) error {
+	if !run.IsDocket(m.Run.Seal.Span()) {
+		return errors.New("a docket with positions of the history")
+	}
+	if err := m.Run.Checkable().Verify(roster.EverSealed{Roster: p.roster}); err != nil {
+		return err
+	}
+	room := min(p.free(event.Span{}), p.cfg.Budget/docketsPart-p.runStore.DocketBytes())
+	if !p.id.retired && int64(len(pack.Encode(m.Run))) <= room {
+		p.runStore.AddWithheld(m.Run)
+		p.reportSoon()
+	}
+	return nil
 }

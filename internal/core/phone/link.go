@@ -327,6 +327,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSafe(m)
 	case *wire.SetAside:
 		p.onSetAside(m)
+	case *wire.KeepDocket:
+		return p.onKeepDocket(m)
 	case *wire.DropExcluded:
 		p.onDropExcluded(m)
 	case *wire.Directory:

@@ -37,7 +37,8 @@ type pruning struct {
 // capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
 func (p *Phone) capacity() int64 {
 	forms := min(p.outbox.forms.bytes(), p.cfg.Budget/formsPart)
-	return p.cfg.Budget*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size())*bytesInLine - forms - p.accessLog.bytes()
+	return p.cfg.Budget*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size())*bytesInLine - forms -
+		p.accessLog.bytes() - p.runStore.DocketBytes()
 }
 
 // room is how many bytes of runs and shares fit now.

@@ -10,7 +10,7 @@
 //  2. An event that was stamped before its phone's revocation was heard of stays in the history, since phones may have
 //     acted on it. It is flagged instead (intruded.go).
 //  3. Review outlives a server. The ids of held events go on the roster, and a phone keeps an excluded run until every
-//     event in it is in the history and safe.
+//     event in it is in the history and safe. What is imported for review goes to three phones in such a run (dockets.go).
 //  4. A thief cannot fill the server's disk or the phones' rosters. Both are bounded, and what does not fit stays on
 //     the phone that sent it.
 //

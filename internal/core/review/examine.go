@@ -138,6 +138,10 @@ func (s *Salvager) Reseal(r OpenRun, signer run.Signer) (runs []run.Run) {
 
 // Examine holds for review the other events of an excluded run, unless they are in the history.
 func (s *Salvager) Examine(r OpenRun) {
+	if run.IsDocket(r.run.Seal.Span()) {
+		s.keepDocket(r.run, s.queue.holdDocket(r.entries))
+		return
+	}
 	valid := s.valid(r)
 	ids := make([]event.ID, len(r.entries))
 	for i := range r.entries {

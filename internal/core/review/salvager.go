@@ -34,6 +34,7 @@ type Salvager struct {
 	examining  bool                         // a job is under way
 	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
 	coded      excludedShares
+	dockets    dockets
 	namesOnly  map[runstore.Mark]naming // the examined runs that lack bodies
 	left       map[string]event.Span    // the blocks of the shares that phones have left on the disk, by key
 	releasedAt time.Duration
@@ -52,6 +53,7 @@ type asked struct {
 	withheld map[runstore.Mark]bool    // it did not give these
 	spans    map[run.Parts]event.Spans // of a revoked phone, which is not told of revocations and so keeps nothing apart
 	coded    [share.LayerCount]event.Spans
+	offered  map[runstore.Mark]time.Duration // when it was last sent each docket
 	// A phone that cannot read something leaves it out of its answer, and may be able to later.
 	unanswered, due []*Ask
 }
@@ -79,6 +81,7 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 func NewSalvager(h *history.History, table *clients.Table, queue *Queue) *Salvager {
 	s := &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}, unsalvaged: map[event.Position]event.ID{}}
 	s.namesOnly = map[runstore.Mark]naming{}
+	s.dockets.ids = map[event.ID]bool{}
 	s.loadTraces()
 	return s
 }
@@ -96,6 +99,10 @@ func (s *Salvager) Quarantine(damage *repair.Log) {
 			continue
 		}
 		entries, _ := r.Open() // what cannot be decoded has nothing to review
+		if run.IsDocket(it.Span) {
+			s.keepDocket(r, s.queue.holdDocket(entries))
+			continue
+		}
 		for i := range entries {
 			s.queue.noteVoid(&entries[i])
 			if entries[i].Body != nil {
@@ -112,7 +119,9 @@ func (s *Salvager) NoteReport(h *clients.Client, excluded wire.Excluded) {
 }
 
 // Needed reports whether the site can have any excluded run. Most sites never do.
-func (s *Salvager) Needed() bool { return s.reported || s.history.Roster.AnyServerRevoked() }
+func (s *Salvager) Needed() bool {
+	return s.reported || len(s.own)+len(s.dockets.ids) > 0 || s.history.Roster.AnyServerRevoked()
+}
 
 // Reported is the positions of those runs.
 func (s *Salvager) Reported(h *clients.Client) event.Spans { return s.held.Of(h).Spans }
@@ -185,15 +194,22 @@ func heldOnlyAt(held runstore.Holdings, level run.Parts) event.Spans {
 	return held.Index.Minus(held.Essential).Minus(held.Sliced)
 }
 
+// askedOf is a client's exclusions, with what its present session has been asked.
+func (s *Salvager) askedOf(h *clients.Client) *exclusions {
+	x := s.held.Of(h)
+	if x.session != h.Session {
+		x.asked = asked{session: h.Session, offered: map[runstore.Mark]time.Duration{}}
+	}
+	return x
+}
+
 // wantedOf is what a client should be asked for next, or nil.
 func (s *Salvager) wantedOf(h *clients.Client) *Ask {
 	x := s.held.Of(h)
 	if !h.Ready || len(x.Marks)+len(h.Shares) == 0 && !h.Member.Revoked {
 		return nil
 	}
-	if x.session != h.Session {
-		x.asked = asked{session: h.Session}
-	}
+	x = s.askedOf(h)
 	var marks []runstore.Mark
 	for _, mark := range x.Marks {
 		if s.examined[mark] == nil && !x.withheld[mark] && len(marks) < maxMarksAsked {
@@ -283,6 +299,7 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 			if _, judged := needless[mark]; !judged {
 				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && c.Client.Member.Retiring)
 				needless[mark] = all && len(unsafe(stamps)) == 0
+				needless[mark] = needless[mark] || c.Client.Member.Retiring && s.isSafeDocket(mark)
 				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {
 					s.keepIndex(s.namesOnly[mark].run)
 				}

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -14,7 +16,9 @@ func (s *Server) salvage() {
 	if !s.rebuild.salvager.Needed() {
 		return
 	}
+	s.rebuild.salvager.SealDockets(s.air.sealer.Signer())
 	if s.rebuild.salvager.Due(s.now.Mono) {
+		s.spreadDockets()
 		s.settleSalvaged()
 		s.refuteForgery()
 		s.vouch()
@@ -28,6 +32,17 @@ func (s *Server) salvage() {
 		first, _ := s.startUpload(&upload{session: c, excluded: ask}, transfer.Outboxes)
 		s.sendNow(c, ask.Message(first))
 	}
+}
+
+// spreadDockets first lets the phones that are awake say which dockets they have.
+func (s *Server) spreadDockets() {
+	if !s.awakeHaveAnswered() {
+		return
+	}
+	s.rebuild.salvager.SpreadDockets(s.now.Mono, func(c *session, docket run.Run) {
+		s.shareRoster(c)
+		s.air.lanes.Add(c, delivery.Bulk, delivery.Ready(&wire.KeepDocket{Run: docket}))
+	})
 }
 
 // settleSalvaged ends the wait for the excluded entries whose events are safe in the history. After a close nothing

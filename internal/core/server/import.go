@@ -91,7 +91,23 @@ func (s *Server) ImportAccepted(ids []event.ID) error {
 	return err
 }
 
-// ImportForReview holds for review an event that a former site had kept out of its history.
+// ImportUndecided holds for review an event that a former site had kept out of its history, and has it copied to phones.
+// It is given the event's void position, or zero.
+func (s *Server) ImportUndecided(e event.Event, void event.Position) error {
+	if err := s.ImportForReview(e); err != nil {
+		return err
+	}
+	if void.Seq != 0 {
+		s.rebuild.review.NoteVoid(void, e.ID)
+	}
+	s.rebuild.salvager.Docket(e, void)
+	return nil
+}
+
+// UncopiedUndecided counts those that still await review, and are not yet on enough phones.
+func (s *Server) UncopiedUndecided() int { return s.rebuild.salvager.Uncopied() }
+
+// ImportForReview holds an event for review, on this server alone.
 func (s *Server) ImportForReview(e event.Event) error {
 	if err := e.AsWritten().Check(); err != nil {
 		return err

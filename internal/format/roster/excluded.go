@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -12,7 +13,11 @@ func (r *Roster) AnyServerRevoked() bool { return len(r.revoked) > 0 }
 
 // Excludes reports whether a revocation keeps out of the history a run that was sealed for term by. That is so if
 // a revoked server sealed it too late, or stamped any of it too late, or if it may be part of a forgery.
+// A docket is always excluded.
 func (r *Roster) Excludes(by event.Term, s event.Span, seal uint64) bool {
+	if run.IsDocket(s) {
+		return true
+	}
 	if !r.AnyServerRevoked() {
 		return false
 	}
@@ -25,7 +30,7 @@ func (r *Roster) Excludes(by event.Term, s event.Span, seal uint64) bool {
 // CanVerify reports whether the roster has the openings that it takes to judge a seal: that of the run's own term, and
 // that of the term by, in which it was sealed.
 func (r *Roster) CanVerify(by event.Term, s event.Span) bool {
-	return r.logs[by] != nil && r.logs[s.Term] != nil
+	return r.logs[by] != nil && (r.logs[s.Term] != nil || run.IsDocket(s))
 }
 
 // EverSealed is a roster that accepts the seals of revoked servers too. It tells an excluded run from a forged one.

@@ -35,7 +35,9 @@ type Store struct {
 func Open(st store.Store) *Store {
 	s := &Store{store: st, pages: map[event.Span][]Item{}, reach: map[event.Span]uint32{}}
 	for key, size := range st.List() {
-		if it, ok := itemOf(key, size); ok {
+		if it, ok := itemOf(key, size); ok && run.IsDocket(it.Span) {
+			s.withheld = append(s.withheld, it)
+		} else if ok {
 			s.pages[it.Span.Page()] = append(s.pages[it.Span.Page()], it)
 			s.changed(it, +1)
 		}
@@ -43,6 +45,7 @@ func Open(st store.Store) *Store {
 	for _, items := range s.pages {
 		slices.SortFunc(items, compare)
 	}
+	slices.SortFunc(s.withheld, compare)
 	return s
 }
 

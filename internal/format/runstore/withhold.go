@@ -23,11 +23,11 @@ func MarkOf(r run.Run) Mark { return Item{Key: keyOf(&r)}.Mark() }
 
 // Withhold keeps the items that pass a test out of the run store, and puts back those that no longer do. A withheld item
 // stays in the store, but is no copy of anything: it is in no holdings, replaces nothing, and is never pruned.
-// It reports whether anything changed.
+// A docket is always withheld. It reports whether anything changed.
 func (s *Store) Withhold(test func(Item) bool) (changed bool) {
 	before := s.version
 	s.withheld = slices.DeleteFunc(s.withheld, func(it Item) bool {
-		back := !test(it)
+		back := !test(it) && !run.IsDocket(it.Span)
 		if back {
 			s.insert(it)
 		}
@@ -60,4 +60,14 @@ func (s *Store) DeleteWithheld(marks []Mark) {
 		}
 		return gone
 	})
+}
+
+// DocketBytes is the size of the dockets on the disk.
+func (s *Store) DocketBytes() (bytes int64) {
+	for _, it := range s.withheld {
+		if run.IsDocket(it.Span) {
+			bytes += int64(it.Size)
+		}
+	}
+	return bytes
 }

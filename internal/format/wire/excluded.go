@@ -1,11 +1,13 @@
 package wire
 
 import (
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
-// Excluded is the runs that a client keeps apart, because a server's revocation has put them out of the history.
+// Excluded is the runs that a client keeps apart, because a server's revocation has put them out of the history, or
+// because they are dockets.
 type Excluded struct {
 	_     struct{} `cbor:",toarray"`
 	Marks []runstore.Mark
@@ -26,6 +28,12 @@ type DropExcluded struct {
 	Marks []runstore.Mark
 }
 
+// KeepDocket asks a phone to keep a docket among its excluded runs. If it has the room, its next report has the mark.
+type KeepDocket struct {
+	_   struct{} `cbor:",toarray"`
+	Run run.Run
+}
+
 // Voids goes before a mirror's held events, and says where a revoked server had stamped them.
 type Voids struct {
 	_      struct{} `cbor:",toarray"`
@@ -42,8 +50,10 @@ type VoidStamp struct {
 func (*Voids) kind() byte        { return 53 }
 func (*AskExcluded) kind() byte  { return 50 }
 func (*DropExcluded) kind() byte { return 51 }
+func (*KeepDocket) kind() byte   { return 214 }
 
 func init() {
+	register[KeepDocket]()
 	register[AskExcluded]()
 	register[DropExcluded]()
 	register[Voids]()

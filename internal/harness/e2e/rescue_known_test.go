@@ -27,14 +27,3 @@ func TestThreePhonesOpenAHoldersCopiesThoughOneMissedAChangeOfKit(t *testing.T) 
 	}
 	knownbug.Expect(t, "N840", opened, "the holders' copies stay encrypted")
 }
-
-func TestWhatIsImportedForReviewOutlivesTheServer(t *testing.T) {
-	t.Parallel()
-	site, first, _ := team(t, "amal", "bea", "chen")
-	const line = `{"type":"patient","key":"Q-1","kind":"note","body":{},"id":"00000007-000000000001-1","position":"1.c66939bd:1","for_review":true}`
-	run(t, "import", "--data", first.dir, site.save("held.jsonl", line+"\n"))
-	first.destroy()
-	second := site.blank("second", first.address())
-	second.await("whole", 3)
-	knownbug.Expect(t, "N790", second.statusField("for_review").Int() == 1, "the replacement holds nothing for review")
-}

@@ -32,6 +32,7 @@ const (
 	TagSeenAsWritten   Tag = 132 // its author's Seen, if a server has restated that
 	TagToken           Tag = 133 // see Caller
 	TagFollows         Tag = 134 // events that a review has put back before it
+	TagVoidStamp       Tag = 200 // only in a docket: where a revoked server had stamped it
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.

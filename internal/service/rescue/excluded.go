@@ -34,7 +34,25 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry, named []event.I
 			}
 		}
 	}
-	return eachOnce(valid), eachOnce(doubtful), named
+	return eachOnce(valid), eachOnce(append(doubtful, p.openDockets()...)), named
+}
+
+// openDockets returns their events that have void positions. It puts the others with the unstamped writes for review.
+func (p *Pool) openDockets() (void []event.Entry) {
+	for _, r := range p.dockets {
+		entries, err := r.Open()
+		if err != nil {
+			p.report.Damage = append(p.report.Damage, "records for review: "+err.Error())
+		}
+		for _, e := range entries {
+			if at, had := e.CutVoidStamp(); had {
+				void = append(void, event.Entry{Event: e.Event, Position: at})
+			} else {
+				p.keepOut(e.Event, true)
+			}
+		}
+	}
+	return void
 }
 
 func eachOnce(entries []event.Entry) []event.Entry {

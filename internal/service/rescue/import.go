@@ -102,7 +102,11 @@ type importer struct {
 	trusted []event.ID         // just stamped, and from before their phones' revocations
 	events  int
 	unsafe  event.Spans
+	// uncopied counts the events for review that are not yet on enough phones.
+	uncopied int
 }
+
+func (im *importer) countUnsafe() int { return im.unsafe.Len() + im.uncopied }
 
 func (im *importer) stampAll(ctx context.Context, lines iter.Seq2[Line, error]) error {
 	var batch []Line
@@ -136,17 +140,18 @@ func (im *importer) checkPhones(ctx context.Context) error {
 // stamp imports a batch, then waits until no more than some events are unsafe.
 func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error {
 	for progressed := time.Now(); ; wake.After(ctx, pollEvery) {
-		before := len(batch) + im.unsafe.Len()
+		before := len(batch) + im.countUnsafe()
 		var refused error
 		if err := im.site.Do(ctx, func(s *server.Server) {
 			batch, refused = im.place(s, batch)
 			refused = errors.Join(refused, s.ImportAccepted(im.trusted))
 			im.trusted = nil
 			im.unsafe = s.Unsafe(im.unsafe)
+			im.uncopied = min(s.UncopiedUndecided(), im.survey.ForReview)
 		}); err != nil {
 			return err
 		}
-		switch left := len(batch) + im.unsafe.Len(); {
+		switch left := len(batch) + im.countUnsafe(); {
 		case refused != nil && !errors.Is(refused, server.ErrNotStamping):
 			return refused
 		case len(batch) == 0 && left <= allowed:
@@ -155,7 +160,7 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 			progressed = time.Now()
 		case time.Since(progressed) > im.patience:
 			return fmt.Errorf("only the first %d events are on the server, and %d of them are not safe: fewer than %d phones are awake "+
-				"and have room; wake or enrol more, and run the import again", im.events, im.unsafe.Len(), event.SafeCopies)
+				"and have room; wake or enrol more, and run the import again", im.events+im.uncopied, im.countUnsafe(), event.SafeCopies)
 		}
 	}
 }
@@ -204,12 +209,11 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 	if isNew {
 		im.settleSeen(&line)
 	}
-	if line.ForReview {
-		err := s.ImportForReview(line.Event)
-		if err == nil && !line.unstamped() {
-			s.HeldForReview().NoteVoid(line.Position, line.ID)
-		}
-		return err
+	switch {
+	case line.ForReview && line.unstamped():
+		return s.ImportUndecided(line.Event, event.Position{})
+	case line.ForReview:
+		return s.ImportUndecided(line.Event, line.Position)
 	}
 	stamps := line.stamps()
 	if isNew {

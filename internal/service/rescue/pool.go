@@ -33,6 +33,7 @@ type Pool struct {
 	runs        map[runstore.Mark]run.Run // verified, and not yet in the run store
 	shares      []owned
 	excluded    []run.Run
+	dockets     []run.Run
 	encrypted   event.Spans // the positions of the runs that could not be decrypted
 	outboxes    [][]event.Event
 	carried     []carried
@@ -91,7 +92,9 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		}
 		if r.Encrypted() {
 			p.report.Encrypted++
-			p.encrypted = p.encrypted.Union(event.Spans{r.Seal.Span()})
+			if !run.IsDocket(r.Seal.Span()) { // the roster names a docket's events
+				p.encrypted = p.encrypted.Union(event.Spans{r.Seal.Span()})
+			}
 		} else if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 			b.Damage = append(b.Damage, err.Error())
 		} else {
@@ -118,7 +121,9 @@ func (p *Pool) applyRoster() {
 	for _, mark := range slices.Sorted(maps.Keys(p.runs)) {
 		r := p.runs[mark]
 		delete(p.runs, mark)
-		if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID()) {
+		if run.IsDocket(r.Seal.Span()) {
+			p.dockets = append(p.dockets, r)
+		} else if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID()) {
 			p.excluded = append(p.excluded, r)
 		} else if _, _, err := p.runStore.Add(r); err != nil {
 			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))

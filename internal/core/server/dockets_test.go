@@ -1,0 +1,151 @@
+package server_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/unlock"
+)
+
+var formerVoid = event.Position{Term: event.NewTerm(1, 7).WithPageSize(64), Seq: 3}
+
+// importUndecided imports two events for review. Only the first has a void position.
+func (s *site) importUndecided() (events []event.Event) {
+	for i, void := range []event.Position{formerVoid, {}} {
+		e := event.Event{
+			ID: event.ID{Phone: 7, Boot: 1, Counter: uint32(i + 1)}, Time: 1000, Kind: "note",
+			Entities: []event.Entity{{Type: "patient", Key: "Q-1"}}, Body: fmt.Appendf(nil, `{"text":"%d"}`, i),
+		}
+		check(s.t, s.server.ImportUndecided(e, void))
+		events = append(events, e)
+	}
+	s.run(5 * time.Second)
+	return events
+}
+
+func (s *site) docketKeepers() []*phone.Phone {
+	return slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return p.RunStore().DocketBytes() == 0 })
+}
+
+func (s *site) labelOf(p *phone.Phone) string {
+	m, _ := s.server.Roster().Member(roster.IDOf(p.Key()))
+	return m.Label
+}
+
+func withDocket(t *testing.T) (*site, []event.Event) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 6)...)
+	s.write(6)
+	events := s.importUndecided()
+	if n := len(s.docketKeepers()); n != event.SafeCopies || s.server.UncopiedUndecided() != 0 {
+		t.Fatalf("%d phones keep the docket, and %d events count as uncopied", n, s.server.UncopiedUndecided())
+	}
+	return s, events
+}
+
+func TestImportedEventsAwaitReviewOnAnyOneOfThreePhonesUntilTheyAreAccepted(t *testing.T) {
+	s, events := withDocket(t)
+	s.syncAll()
+	s.replace()
+	s.connect(s.docketKeepers()[2])
+	s.run(10 * time.Second)
+	if got := s.server.ForReview(); !reflect.DeepEqual(got, events) {
+		t.Fatalf("the replacement holds %v", got)
+	}
+	s.connect(slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return p == s.docketKeepers()[2] })...)
+	s.run(10 * time.Second)
+	s.expect(server.Whole, 6)
+	check(t, s.server.AcceptEvents(s.server.HeldForReview().IDs()))
+	s.run(5 * time.Second)
+	s.expect(server.Whole, 8)
+	if !slices.Equal(s.server.Returned(), event.Spans{formerVoid.Span()}) || len(s.docketKeepers()) > 0 {
+		t.Errorf("the former positions are %v, and %d phones still keep the docket", s.server.Returned(), len(s.docketKeepers()))
+	}
+}
+
+func TestADocketMovesOnFromPhonesThatLeave(t *testing.T) {
+	s, events := withDocket(t)
+	s.restart()
+	s.connect(s.phones...)
+	s.run(5 * time.Second)
+	first := s.docketKeepers()
+	check(t, s.server.WriteOffPhone(s.labelOf(first[0]), true))
+	for _, p := range first[1:] {
+		check(t, s.server.Retire(s.labelOf(p)))
+	}
+	s.run(10 * time.Second)
+	s.syncAll()
+	s.expectErased(first[1])
+	s.expectErased(first[2])
+	s.replace()
+	s.connect(s.phones[slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return !slices.Contains(first, p) })])
+	s.run(10 * time.Second)
+	if got := s.server.ForReview(); !reflect.DeepEqual(got, events) {
+		t.Errorf("the replacement holds %v", got)
+	}
+}
+
+func TestImportingAgainMakesNoSecondDocket(t *testing.T) {
+	s, _ := withDocket(t)
+	s.restart()
+	s.connect(s.phones...)
+	s.run(5 * time.Second)
+	s.importUndecided()
+	copies := 0
+	for _, p := range s.phones {
+		copies += len(p.RunStore().Withheld())
+	}
+	if copies != event.SafeCopies {
+		t.Errorf("the phones have %d dockets", copies)
+	}
+}
+
+func TestARescueKeepsADocketsEventsForReview(t *testing.T) {
+	s, events := withDocket(t)
+	if got := s.rescuedWith(); got.ForReview != len(events) || got.Events != 6 || len(got.Missing)+len(got.Unreviewed)+len(got.Damage) > 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestHoldersKeepADocketEncrypted(t *testing.T) {
+	s := newSite(t, server.Config{Dealer: unlock.NewDealer([32]byte{1})}, make([]phone.Config, 3)...)
+	s.write(3)
+	s.run(time.Second)
+	for _, p := range s.phones {
+		check(t, s.server.ChangeRole(s.labelOf(p), roster.RoleHolder))
+	}
+	s.run(5 * time.Second)
+	events := s.importUndecided()
+	for _, p := range s.phones {
+		if kept := p.RunStore().Withheld(); len(kept) != 1 || !new(must(p.RunStore().Read(kept[0]))).Encrypted() {
+			t.Fatalf("a holder has %d dockets, or can read one", len(kept))
+		}
+	}
+	s.replace()
+	s.connect(s.phones[0])
+	s.run(10 * time.Second)
+	if got := s.server.ForReview(); !reflect.DeepEqual(got, events) {
+		t.Errorf("the replacement holds %v", got)
+	}
+}
+
+func TestADocketOnTwoPhonesCountsAsUncopied(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.write(3)
+	s.run(time.Second)
+	s.unplug(s.phones[0])
+	if events := s.importUndecided(); s.server.UncopiedUndecided() != len(events) {
+		t.Errorf("%d are uncopied", s.server.UncopiedUndecided())
+	}
+	s.connect(s.phones[0])
+	s.run(5 * time.Second)
+	if n := s.server.UncopiedUndecided(); n != 0 {
+		t.Errorf("%d are uncopied with the third phone back", n)
+	}
+}
