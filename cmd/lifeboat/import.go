@@ -90,8 +90,8 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 		survey.SamePatients = o.samePatients
 		survey.AsNew = o.asNew
 		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
-		if err == nil && survey.ForReview > 0 {
-			tell(cmd, "%d events are held for review, and are on three phones until each is decided; see `lifeboat review`", survey.ForReview)
+		if held := survey.Events - events; err == nil && held > 0 {
+			tell(cmd, "%d events are held for review, unless they were decided before; three phones keep each until it is decided; see `lifeboat review`", held)
 		}
 		return confirm(cmd, err, "All %d events are in the history, and safe.", events)
 	})

@@ -25,6 +25,8 @@ type Snapshot struct {
 	*ledger.View
 	// Taken is the site's time at that moment.
 	Taken time.Time
+	// Omitted is set only for an export.
+	Omitted history.Omitted
 
 	standing   Standing
 	extent     event.Spans
@@ -136,6 +138,9 @@ func (s *Snapshot) WithLent(read event.ChartReader) event.ChartReader {
 
 // Counted is the positions that no index names, and whose entities the list of gaps counts all the same.
 func (s *Snapshot) Counted() event.Spans { return s.guide.Counted() }
+
+// Extent is every position that is known to have been stamped.
+func (s *Snapshot) Extent() event.Spans { return s.extent }
 
 // WrittenOff is the positions that were given up for lost.
 func (s *Snapshot) WrittenOff() event.Spans { return s.writtenOff }

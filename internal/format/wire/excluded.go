@@ -34,7 +34,7 @@ type KeepDocket struct {
 	Run run.Run
 }
 
-// Voids goes before a mirror's held events, and says where a revoked server had stamped them.
+// Voids goes before held events, to or from a mirror, and says where a revoked server had stamped them.
 type Voids struct {
 	_      struct{} `cbor:",toarray"`
 	Stamps []VoidStamp

@@ -27,14 +27,16 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
 	cfg.HandoverKeys = h.folder.Identity.HandoverKeys()
 	cfg.Dealer = h.dealer
-	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
+	turns := new(turnWatch)
+	s, err := server.Open(loopStore{h.store, turns}, loopCache{h.folder.FileCache, turns}, cfg, h.Now())
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
 	if h.cfg.Opened != nil {
 		h.cfg.Opened(s)
 	}
-	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turn: h.cfg.Turn}, h.cfg.Log)
+	ties := hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turns: turns, turn: h.cfg.Turn}
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, ties, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()
 	defer h.setRole(role{})
@@ -89,7 +91,8 @@ func (h *Host) shareAddresses(s *server.Server) {
 	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
 		if seen.Standby {
 			if seen.URL == seen.Address {
-				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, true)
+				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, seen.Barred, true)
+				s.NoteStandbyDisk(seen.Cert.Key, lacksRoom(seen.Standing, s.HistoryBytes()))
 			}
 			continue
 		}
@@ -111,12 +114,22 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 		if caller.Key != (trust.Key{}) && s.Roster().Refuses(trust.Cert{Key: caller.Key, Lineage: caller.Kit}) {
 			standing.Verdict = string(server.StandbyRevoked)
 		} else if caller.Standby {
-			s.MeetStandby(caller.Cert, caller.URL, caller.Protocol, caller.Lock, false)
+			s.MeetStandby(caller.Cert, caller.URL, caller.Protocol, caller.Lock, caller.Barred, false)
+			standing.Barred = s.Roster().Barred()
 			standing.Verdict = string(s.StandbyState(caller.Key))
 		}
 	}
 	if current.core == nil || current.core.do(ctx, answer) != nil {
-		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.Fault() != nil, Lock: h.folder.Lock()}
+		return h.followersStanding()
+	}
+	return standing
+}
+
+func (h *Host) followersStanding() peer.Standing {
+	lock, barred := h.folder.LockAndBarred()
+	standing := peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.Fault() != nil, Lock: lock}
+	if standing.Standby {
+		standing.Barred, standing.Room = barred, h.room()
 	}
 	return standing
 }
