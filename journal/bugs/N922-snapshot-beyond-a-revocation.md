@@ -12,4 +12,7 @@
 
 **Cost.** Each phone with such a snapshot sends it once to each server, until its events are accepted or rejected. At a site that has revoked a server, the search for snapshots visits every phone, as it does at one with gaps. Neither was measured.
 
-**Left, by reading.** If nothing is missing, the server can say `whole` before the snapshot has come. A server does not review the void entries of a snapshot that a sound server signed, though a rescue does.
+**A second fix.** With nothing missing, the rebuild ended before such a snapshot had come. It now waits, unless that phone is slow (`TestNoRebuildEndsBeforeAVoidSnapshotHasComeForReview`).
+Void entries are now also reviewed in a snapshot that a sound server signed. That part has no test.
+
+**Left, by reading.** With nothing missing, a snapshot is fetched only if its last volume has a void position. One whose void entries are all in earlier volumes is read only by a rescue.

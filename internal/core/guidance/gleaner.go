@@ -31,22 +31,29 @@ func NewGleaner(h *history.History, offers *Offers, trove *Trove) *Gleaner {
 }
 
 // unseen is the sections of a phone's snapshot that have not been looked at, if that reaches the first missing entries,
-// or goes beyond its signer's revocation. Void positions are not missing, but their events may be nowhere else.
+// or goes beyond a server's revocation. Void positions are not missing, but their events may be nowhere else.
 func (g *Gleaner) unseen(phone *clients.Client, lacking event.Span) directory.Holding {
 	has, given := g.offers.Of(phone), g.given.Of(phone)
 	if len(has.Snapshot) != 1 || has.Signer == g.history.Term() {
 		return directory.Holding{}
 	}
 	reachesGap := lacking.Valid() && !has.Snapshot[0].Last().Before(lacking.First())
-	reachesVoid := g.history.Void.Overlaps(has.Snapshot[0]) && has.SnapshotRevoked(g.history.Roster)
-	if !reachesGap && !reachesVoid {
+	var seen directory.Sections
+	switch {
+	case g.reachesVoid(phone): // each phone gives its own, and so is known to have events that await review
+	case reachesGap:
+		seen = g.trove.named(has.Snapshot, has.Signer).seen
+	default:
 		return directory.Holding{}
 	}
-	seen := g.trove.named(has.Snapshot, has.Signer).seen
 	if given.Signer == has.Signer && slices.Equal(given.Snapshot, has.Snapshot) {
 		seen |= given.Sections
 	}
 	return directory.Holding{Snapshot: has.Snapshot, Sections: has.Sections &^ seen}
+}
+
+func (g *Gleaner) reachesVoid(phone *clients.Client) bool {
+	return slices.ContainsFunc(g.offers.Of(phone).Snapshot, g.history.Void.Overlaps)
 }
 
 // Seek is a phone whose snapshot may have missing entries that no other has brought, or nil.
@@ -72,13 +79,17 @@ func (g *Gleaner) Wanted(phone *clients.Client) (wanted directory.Holding, _ boo
 	return wanted, wanted.Sections != 0
 }
 
-// Busy reports whether a snapshot is still to come, at a site that has gaps. A rebuild is not over until then.
+// Busy reports whether a snapshot is still to come, at a site that has gaps, or with void entries in it. A rebuild is not
+// over until then. As with excluded runs, void entries on a slow phone do not hold the site up.
 func (g *Gleaner) Busy(among []*clients.Client) bool {
 	if from, _ := g.Seek(among); from == nil && g.unpacking == 0 {
 		return false
 	}
-	missing, writtenOff := g.history.Missing()
-	return missing > writtenOff
+	if missing, writtenOff := g.history.Missing(); missing > writtenOff || g.unpacking > 0 && len(g.history.Void) > 0 {
+		return true
+	}
+	from, _ := g.Seek(slices.DeleteFunc(slices.Clone(among), func(c *clients.Client) bool { return c.Slow() || !g.reachesVoid(c) }))
+	return from != nil
 }
 
 // Collected is the result of Take's job.
@@ -118,8 +129,17 @@ func (g *Gleaner) Add(result Collected) (forReview []event.Entry) {
 	h := g.history
 	g.unpacking--
 	g.trove.keep(result.sections)
+	doubted := g.doubted.Of(result.from)
+	for _, s := range result.sections { // a sound server may have signed for void entries, before it heard of the revocation
+		for _, e := range s.guide.Snapshot().Within(h.Void) {
+			if !h.HasEvent(e.ID) {
+				forReview = append(forReview, e)
+				*doubted = append(*doubted, e.ID)
+			}
+		}
+	}
 	if len(result.unproved) == 0 {
-		return nil
+		return forReview
 	}
 	proved := map[event.ID]bool{}
 	for _, of := range g.trove.snapshots {
@@ -127,7 +147,6 @@ func (g *Gleaner) Add(result Collected) (forReview []event.Entry) {
 			proved[e.ID] = true
 		}
 	}
-	doubted := g.doubted.Of(result.from)
 	for _, s := range result.unproved {
 		for _, e := range s.guide.Snapshot().Within(s.guide.Snapshot().Covers) {
 			if !proved[e.ID] && !h.Ledger.Holds(e.Position) && !h.HasEvent(e.ID) {

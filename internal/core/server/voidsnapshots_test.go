@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/directory"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/rescue"
 	"lifeboat/internal/service/rescue/bundle"
 )
@@ -98,4 +100,34 @@ func TestARescueHoldsWhatARevokedServersSnapshotHasOfAGapForReview(t *testing.T)
 	if got := s.rescuedWith(shortPaged.DirectoryKey); got.ForReview != 1 || got.Missing.Len() != shortPage {
 		t.Errorf("%+v", got)
 	}
+}
+
+func TestNoRebuildEndsBeforeAVoidSnapshotHasComeForReview(t *testing.T) {
+	s, late, saved := withSnapshotsBeyondARevocation(t)
+	s.connect(late...)
+	for range 100 {
+		for s.step() {
+			if status := s.server.Status(); status.State != server.Rebuilding && len(status.Unheard) == 0 && status.ForReview != saved {
+				t.Fatalf("it is %s with every phone heard, and holds %d of %d events", status.State, status.ForReview, saved)
+			}
+		}
+		s.run(100 * time.Millisecond)
+	}
+	s.expect(server.CaughtUp, 0) // the founding is void too
+}
+
+func TestAChartKeepsASnapshotsAllergiesOnceItsSignerIsRevoked(t *testing.T) {
+	s, _ := withoutItsSecondPage(t)
+	s.connect(s.phones...)
+	s.revokeFirstServerLater()
+	var shown []int
+	for _, next := range []func(){s.restart, s.replace, nil} {
+		shown = append(shown, allergies(must(s.server.EarlyChart(longStay, nil)())))
+		if next != nil {
+			next()
+			s.connect(s.phones...)
+			s.run(20 * time.Second)
+		}
+	}
+	knownbug.Expect(t, "N1006", slices.Min(shown) == longPages, "at once, after a restart and on a replacement it has %v of %d allergies", shown, longPages)
 }
