@@ -91,7 +91,7 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 		survey.AsNew = o.asNew
 		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
 		if held := survey.Events - events; err == nil && held > 0 {
-			tell(cmd, "%d events are held for review, unless they were decided before; see `lifeboat review`, and keep the file until each is decided", held)
+			tell(cmd, "%d events are held for review, unless they were decided before; three phones keep each until it is decided; see `lifeboat review`", held)
 		}
 		return confirm(cmd, err, "All %d events are in the history, and safe.", events)
 	})

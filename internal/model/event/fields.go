@@ -35,6 +35,7 @@ const (
 	TagWrittenAfter    Tag = 135 // a position that was stamped before it was written, though the entry there names it
 	TagLostAfter       Tag = 136 // see Lost
 	TagLostThrough     Tag = 137 // see Lost
+	TagVoidStamp       Tag = 200 // only in a docket: where a revoked server had stamped it
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.

@@ -28,10 +28,12 @@ func (im *importer) keepsOut(s *server.Server, line *Line) bool {
 // hold keeps a line for review, with the stamp by which later lines name it.
 func (im *importer) hold(s *server.Server, line *Line) error {
 	im.heldIDs[line.ID] = true
-	if err := s.ImportForReview(line.Event); err != nil || line.unstamped() {
+	if line.unstamped() {
+		return s.ImportUndecided(line.Event, event.Position{})
+	}
+	if err := s.ImportUndecided(line.Event, line.Position); err != nil {
 		return err
 	}
-	s.HeldForReview().NoteVoid(line.Position, line.ID)
 	if !line.ForReview {
 		for _, at := range line.stamps() {
 			im.held = append(im.held, at.Span())

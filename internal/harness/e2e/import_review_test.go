@@ -1,10 +1,6 @@
 package e2e
 
-import (
-	"testing"
-
-	"lifeboat/internal/harness/knownbug"
-)
+import "testing"
 
 func TestWhatIsImportedForReviewOutlivesTheServer(t *testing.T) {
 	t.Parallel()
@@ -14,5 +10,7 @@ func TestWhatIsImportedForReviewOutlivesTheServer(t *testing.T) {
 	first.destroy()
 	second := site.blank("second", first.address())
 	second.await("whole", 3)
-	knownbug.Expect(t, "N790", second.statusField("for_review").Int() == 1, "the replacement holds nothing for review")
+	if n := second.statusField("for_review").Int(); n != 1 {
+		t.Errorf("the replacement holds %d events for review", n)
+	}
 }
