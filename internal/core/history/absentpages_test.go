@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/history/historytest"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -61,4 +62,12 @@ func TestTheHolesOfAWrittenOffPhoneAreNoGapsWhileItIsSendingThem(t *testing.T) {
 	if unsent := h.Unsent(); len(unsent.Lost) > 0 || !unsent.Awaited.Has(skipped.ID) {
 		t.Errorf("they are sorted as %+v", unsent)
 	}
+}
+
+func TestAHoleInTheCountersOfAFormerSitesPhoneIsListed(t *testing.T) {
+	h := historytest.New(t, "ann")
+	second := h.Site.Write(0, "imported")
+	second.ID = event.ID{Phone: 7, Boot: 1, Counter: 2}
+	hold(h, second)
+	knownbug.Expect(t, "U6", len(h.Skipped()) == 1, "nothing is listed")
 }
