@@ -37,7 +37,7 @@ func (s *Server) barRevoked() {
 	}
 	keyed, of := s.clients.Answered(s.hasKeys)
 	last := s.roster.GroupsDealt()
-	if keyed == of || keyed >= event.SafeCopies && (last == 0 || last <= s.upkeep.accounts.AbsentBefore()) {
+	if keyed == of || keyed >= event.SafeCopies && (!s.roster.HasPhonesToUpgrade() || last != 0 && last <= s.upkeep.accounts.AbsentBefore()) {
 		_ = s.announce(roster.Change{BarRevoked: true})
 	}
 }

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"slices"
+
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
@@ -12,6 +14,9 @@ type KeptOut struct {
 	Held     stretch.Ranges `cbor:"2,keyasint,omitzero" json:",omitempty"` // they await review
 	Rejected stretch.Ranges `cbor:"3,keyasint,omitzero" json:",omitempty"`
 }
+
+// MostVoidNamed is how many of the latest void spans an export names.
+const MostVoidNamed = 100
 
 // IsZero reports whether nothing is kept out.
 func (k KeptOut) IsZero() bool { return len(k.Void)+len(k.Held)+len(k.Rejected) == 0 }
@@ -34,7 +39,10 @@ func (r *Roster) FormerKeptOut() KeptOut { return r.imports.keptOut }
 // those who know of the revocation have never heard of it.
 func (r *Roster) Suspect(extent, knownVoid event.Spans) (suspect event.Spans) {
 	add := func(void event.Spans, known func(event.Term) bool) {
-		if void = void.Minus(knownVoid); len(void) == 0 {
+		unnamed := func(s event.Span) bool {
+			return len(knownVoid) >= MostVoidNamed && s.Last().Before(knownVoid[0].First())
+		}
+		if void = slices.DeleteFunc(slices.Clone(void.Minus(knownVoid)), unnamed); len(void) == 0 {
 			return
 		}
 		suspect = suspect.Union(void)

@@ -15,7 +15,7 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 		"N971": "is not copied",
 		"N974": "reordered",
 		"N976": "two answers",
-		"N977": "says that the chart of",
+		"N977": "is absent, and phone-4 has had it since",
 		"N978": "should have all that its author wrote",
 	} {
 		t.Run(id, func(t *testing.T) {
@@ -25,7 +25,7 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 				t.Fatal(err)
 			}
 			_, err = sim.Play(string(story), nil)
-			for seed := uint64(1); err == nil && seed <= 200; seed++ { // any change to the product changes what a seed does
+			for seed := uint64(1); err == nil && seed <= 1000; seed++ { // any change to the product changes what a seed does
 				_, err = sim.Play(sim.WithSeed(string(story), seed), nil)
 			}
 			if err != nil && !strings.Contains(err.Error(), words) {

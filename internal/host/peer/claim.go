@@ -55,7 +55,7 @@ type Standing struct {
 	// Lock is who can open its disk. Phones that can open a leader's can open that of any server of its kit.
 	Lock unlock.Lock `json:"lock,omitempty"`
 	// Barred is the phones that cannot. Only a standby and its leader tell each other, since other servers have the roster.
-	Barred unlock.Barred `json:"barred,omitempty"`
+	Barred unlock.Barred `json:"barred,omitzero"`
 	// Verdict is a leader's word to a standby that has asked, on whether the site can rely on it, or to any server that is revoked.
 	Verdict string `json:"verdict,omitempty"`
 }

@@ -58,7 +58,7 @@ func (h *Host) reviewKey(ctx context.Context) error {
 			toBar = leader.Barred
 		}
 	}
-	if len(toBar) == 0 { // the roster may be yet to come
+	if toBar == nil { // the roster may be yet to come
 		toBar = barred
 	}
 	if wanted == lock && (lock == unlock.Open || slices.Equal(toBar, barred)) {
@@ -94,6 +94,8 @@ func standbyLockWarning(standby server.Standby, leaders unlock.Lock, barred unlo
 		return ""
 	case standby.Lock == unlock.OwnKit && len(barred) > 0 && standby.Bars != barred.Checksum():
 		return fmt.Sprintf("A revoked phone can still unlock the standby at %s, and so this server's records. Switch it on for a minute now.", standby.URL)
+	case standby.Lock == unlock.OwnKit && barred != nil && standby.Bars != barred.Checksum():
+		return fmt.Sprintf("The standby at %s is locked against phones that are no longer revoked. Switch it on for a minute now.", standby.URL)
 	case standby.Lock == unlock.OwnKit:
 		return ""
 	}
@@ -109,7 +111,7 @@ func standbyLockWarning(standby server.Standby, leaders unlock.Lock, barred unlo
 
 // unbarredWarning is empty unless an upgrade keeps the disk from being locked against a revoked phone.
 func unbarredWarning(known *roster.Roster) string {
-	if !known.HasPhonesToBar() || known.GroupsDealt() == 0 {
+	if !known.HasPhonesToBar() || !known.HasPhonesToUpgrade() {
 		return ""
 	}
 	return "A revoked phone can still unlock this server. That ends once every phone has been upgraded, or a day has passed in which no further phone has."

@@ -3,6 +3,7 @@ package unlock
 import (
 	"crypto/sha512"
 	"crypto/subtle"
+	"fmt"
 	"slices"
 
 	"filippo.io/edwards25519"
@@ -57,8 +58,9 @@ type Parcel struct {
 
 const checkBytes = 4
 
-func mask(data []byte, private *edwards25519.Scalar, public *edwards25519.Point) []byte {
-	stream := derive(new(edwards25519.Point).ScalarMult(private, public).Bytes(), "left shares", len(data))
+// mask has a stream for each phone, since one whose key is of small order could publish another's point.
+func mask(data []byte, phone event.PhoneID, private *edwards25519.Scalar, public *edwards25519.Point) []byte {
+	stream := derive(new(edwards25519.Point).ScalarMult(private, public).Bytes(), fmt.Sprintf("left shares of %d", uint32(phone)), len(data))
 	subtle.XORBytes(stream, stream, data)
 	return stream
 }
@@ -92,7 +94,7 @@ func (d *Dealer) ParcelFor(to Address, key trust.Key) Parcel {
 		shares = append(shares, y[:]...)
 	}
 	shares = append(shares, make([]byte, checkBytes)...)
-	return Parcel{Phone: to.Phone, Masked: mask(shares, d.sender(), r.Add(r, signer.ScalarMult(challenge, signer)))}
+	return Parcel{Phone: to.Phone, Masked: mask(shares, to.Phone, d.sender(), r.Add(r, signer.ScalarMult(challenge, signer)))}
 }
 
 // Open gives the keys that were left for a phone, if any were.
@@ -106,7 +108,7 @@ func (left LeftShares) Open(c Consent) (keys []RescueKey) {
 	if errPrivate != nil || errSender != nil {
 		return nil
 	}
-	shares := mask(left.Parcels[i].Masked, private, sender)
+	shares := mask(left.Parcels[i].Masked, c.Phone, private, sender)
 	if [checkBytes]byte(shares[len(shares)-checkBytes:]) != [checkBytes]byte{} {
 		return nil
 	}

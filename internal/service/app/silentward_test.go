@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -22,6 +23,8 @@ type silentWard struct {
 	random       *rand.Rand
 	nurses       []*nurse // who have not left
 	leaver       string
+	leaverTold   bool // a server that knew of her leaving has had time to tell a phone
+	leaverLost   bool // it was destroyed before that
 	down         bool
 	rebuilt      bool
 	serversClock wrongClock
@@ -168,6 +171,7 @@ func (w *silentWard) toggleServer(*nurse) {
 
 func (w *silentWard) replaceServer(*nurse) {
 	w.down, w.rebuilt = false, true
+	w.leaverLost = w.leaver != "" && !w.leaverTold
 	w.replace()
 }
 
@@ -224,6 +228,9 @@ func (w *silentWard) pass(d time.Duration) {
 	}
 	synctest.Wait()
 	for _, n := range w.nurses {
+		if w.leaver != "" && !w.leaverLost && d >= 30*time.Second && serving(n.Host().Status()) {
+			w.leaverTold = true
+		}
 		if w.down || serving(n.Host().Status()) {
 			n.unknowable = n.pocketed && !w.down
 		}
@@ -245,8 +252,15 @@ func (w *silentWard) mend() {
 func (w *silentWard) heal() {
 	w.mend()
 	w.pass(30 * time.Second)
+	for _, n := range w.nurses {
+		n.Host().Do(func(p *phone.Phone, _ clock.Now) {
+			for _, m := range p.Roster().Members() {
+				w.leaverLost = w.leaverLost && !m.WrittenOff && !m.Revoked
+			}
+		})
+	}
 	w.do(func(srv *server.Server) {
-		if w.rebuilt && slices.Contains(srv.Snapshot().Standing().Unheard, w.leaver) {
+		if w.leaverLost && slices.Contains(srv.Snapshot().Standing().Unheard, w.leaver) {
 			must(0, srv.WriteOffPhone(w.leaver, true))
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -45,7 +46,7 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 		term := event.NewTerm(omitted.NextTerm, binary.BigEndian.Uint32(sum[:])|1<<31).WithPageSize(event.MaxPageSize)
 		g.Own = append(g.Own, event.Position{Term: term, Seq: uint32(min(int64(omitted.Lacked.Len()), event.MaxSeq))})
 	}
-	for _, span := range omitted.Void[max(0, len(omitted.Void)-mostKeptOut):] {
+	for _, span := range omitted.Void[max(0, len(omitted.Void)-roster.MostVoidNamed):] {
 		g.Void = append(g.Void, [2]event.Position{span.First(), span.Last()})
 	}
 	return g
