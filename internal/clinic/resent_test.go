@@ -67,6 +67,7 @@ func TestADoseThatFHIRSendsAgainCountsOnceAndOneThatMayBeAnotherIsRaised(t *test
 		{[]string{"completed cefazolin 2g -", "completed cefazolin 2g -"}, "2g 2g", true},
 		{[]string{"completed cefazolin 2g today", "completed cefazolin 2g today"}, "2g 2g", true},
 		{[]string{"completed cefazolin 2g 1h", "completed morphine 5mg 1h"}, "2g 5mg", true},
+		{[]string{"in-progress cefazolin 2g 3h", "not-done cefazolin 2g 6m"}, "2g", true},
 		{[]string{"completed cefazolin 2g 9h", "not-done cefazolin 2g 1h"}, "2g", true},
 		{[]string{"completed cefazolin 2g 9h", "completed cefazolin 2g 1h", "entered-in-error - - -"}, "2g 2g", true},
 	} {

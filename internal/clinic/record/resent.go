@@ -87,6 +87,6 @@ func (r *Record) hasTimeOf(other *Record) bool {
 func (r *Record) ends(earlier *Record) bool {
 	status := earlier.Field("status")
 	since := r.At() - earlier.At()
-	return (status == "in-progress" || status == "on-hold") && r.Field("status") != status &&
+	return (status == "in-progress" || status == "on-hold") && r.Field("status") != status && (!r.NotDone() || r.Untimed()) &&
 		(since >= 0 || earlier.Untimed()) && max(since, -since) < DoseMatters.Milliseconds()
 }
