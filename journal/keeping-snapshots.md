@@ -13,7 +13,7 @@ Only a write-off takes those into the history, and that may be days later. In be
 
 - The server stores every snapshot that covers anything missing, and not only the first. Phones hold up to six different ones, and an older one has patients who have since left.
 - A phone is sent no newer snapshot while its own has a missing entry, or one that is gleaned and not yet safe. A phone with none is given the old one. A retiring phone waits until the server has seen its snapshot.
-- A listed snapshot is gleaned at a write-off. It still clears no chart.
+- A listed snapshot is gleaned at a write-off. Until then it lends its entries to charts, as it did before the revocation ([N1006](bugs/N1006-revoking-takes-allergies-off-charts.md)).
 
 ## What failed
 

@@ -54,10 +54,11 @@ func NewConsultant(h *history.History, offers *Offers, trove *Trove) *Consultant
 }
 
 // reconsider goes over to a snapshot of the trove's, if one covers more of what is missing and its signer is not revoked.
+// A relic will do too, since a write-off would put its entries in the history.
 func (c *Consultant) reconsider() {
-	best := c.trove.best(func(s *taken) bool { return !s.guide.Revoked(c.history.Roster) })
+	best := c.trove.best(func(s *taken) bool { return !s.guide.Revoked(c.history.Roster) || c.trove.isRelic(s) })
 	if len(best.stored) > 0 && c.trove.covered(best.guide) > c.trove.covered(c.guide) {
-		c.guide = c.guide.Join(best.guide)
+		c.guide = c.guide.Join(best.guide.Outlasting(c.history.Roster))
 		c.taken.Snapshot, c.taken.Sections = best.span, best.seen
 	}
 }
@@ -82,6 +83,9 @@ func (c *Consultant) Due(survey Survey) bool {
 	c.looked = survey
 	return due
 }
+
+// LookAgain makes it due, since the trove has gained a snapshot, or the roster a relic.
+func (c *Consultant) LookAgain() { c.looked = Survey{} }
 
 // Seek is the phone with the newest snapshot, or else with the most sections and volumes that have not come and are
 // not on their way. It is nil if none has anything. Once one snapshot has been asked for, only its sections are wanted.

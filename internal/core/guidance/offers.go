@@ -5,8 +5,8 @@
 // Its invariants:
 //  1. Nothing here counts as a copy, or fills a position that has not been written off (Gleaner). But a snapshot that has
 //     a missing entry stays on the server and on phones, until that entry is in the history and safe.
-//  2. Nothing that a revoked server signed clears a chart, or is served as its records. What had been taken before the
-//     revocation still says who lacks entries, and a write-off still gleans it.
+//  2. Nothing that a revoked server signed clears a chart, or is served as its records, but for a snapshot that a sound server
+//     had taken before the revocation. The roster lists that as a relic.
 //  3. A phone that has answered is not asked again until it next says what it holds, so one bad part cannot hold up a rebuild.
 //  4. Counts are fetched only once nothing else is, so they cost a rebuild that finds every page no airtime.
 //  5. A shortfall is used only while the known entries of its span are those that it was worked out from.

@@ -141,6 +141,12 @@ func (t *Trove) precious(of *taken) bool {
 	return of.guide.Snapshot().HasAny(missing) || len(of.gleaned) > 0 && len(t.unsafe(of.gleaned)) > 0
 }
 
+// isRelic reports whether the roster lists every stored section of a snapshot as one.
+func (t *Trove) isRelic(of *taken) bool {
+	listed := t.history.Roster.RelicSections(of.signer, of.span)
+	return !slices.ContainsFunc(of.stored, func(s section) bool { return !slices.Contains(listed, s.digest) })
+}
+
 // Unlisted is the stored sections that the roster should list as relics, of those whose signers pass a test.
 func (t *Trove) Unlisted(signers func(event.Term) bool) (relics []roster.Relic) {
 	for _, of := range t.snapshots {

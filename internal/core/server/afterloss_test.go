@@ -131,8 +131,8 @@ func TestThePatientsOfLostPagesKeepTheirRecordsInTheListAfterTheRevocation(t *te
 		if fullest := (server.Chart{Entries: must(s.server.Snapshot().FullestCharts()(longStay, nil))}); allergies(fullest) != longPages {
 			t.Fatalf("the list goes by %d allergies of %d", allergies(fullest), longPages)
 		}
-		if early := must(s.server.EarlyChart(longStay, nil)()); allergies(early) != longPages-10 {
-			t.Fatalf("the chart has %d allergies, so some on a revoked server's word", allergies(early))
+		if early := must(s.server.EarlyChart(longStay, nil)()); allergies(early) != longPages {
+			t.Fatalf("the chart has %d allergies of %d", allergies(early), longPages)
 		}
 		s.restart()
 	}

@@ -29,6 +29,7 @@ func (s *Server) listRelics(servers func(trust.Key) bool) {
 	})
 	if len(relics) > 0 && !s.Revoked() {
 		_ = s.announce(roster.Change{Relics: relics}) // it fails only if no term is open, and is tried again
+		s.directory.consultant.LookAgain()
 	}
 }
 
@@ -40,6 +41,7 @@ func (s *Server) askForSnapshot(from *client, wanted directory.Holding) {
 
 func (s *Server) onSnapshotCollected(result guidance.Collected) {
 	s.rebuild.review.HoldEntries(s.directory.gleaner.Add(result))
+	s.directory.consultant.LookAgain()
 	s.rebuild.fetcher.Resurvey()
 }
 

@@ -84,7 +84,7 @@ func TestNoActLosesWhatOnlyASnapshotHas(t *testing.T) {
 				s.syncAll()
 				way(s)
 				early, _ := s.server.EarlyChart(longStay, nil)()
-				if lent := allergies(early) == longPages; lent != (actName == "nothing") {
+				if allergies(early) != longPages {
 					t.Errorf("before the write-off the chart has %d of its %d allergies", allergies(early), longPages)
 				}
 				s.writeOffGaps()

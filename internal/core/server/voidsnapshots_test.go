@@ -8,9 +8,9 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/directory"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/rescue"
 	"lifeboat/internal/service/rescue/bundle"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 // withSnapshotsBeyondARevocation is a site whose first server was revoked by one that had heard of none of its pages.
@@ -88,8 +88,7 @@ func TestARescueHoldsASnapshotBeyondARevocationForReview(t *testing.T) {
 	}
 }
 
-func TestARescueHoldsWhatARevokedServersSnapshotHasOfAGapForReview(t *testing.T) {
-	s, disks := withoutItsSecondPage(t)
+func (s *site) revokeWithoutTheFirstPhonesSnapshot(disks []*memstore.Store) {
 	present := s.phones[1:]
 	for i := range present {
 		directory.Open(disks[i+1]).Fit(0, 0)
@@ -97,6 +96,11 @@ func TestARescueHoldsWhatARevokedServersSnapshotHasOfAGapForReview(t *testing.T)
 	}
 	s.connect(present...)
 	s.revokeFirstServerLater()
+}
+
+func TestARescueHoldsWhatARevokedServersSnapshotHasOfAGapForReview(t *testing.T) {
+	s, disks := withoutItsSecondPage(t)
+	s.revokeWithoutTheFirstPhonesSnapshot(disks)
 	if got := s.rescuedWith(shortPaged.DirectoryKey); got.ForReview != 1 || got.Missing.Len() != shortPage {
 		t.Errorf("%+v", got)
 	}
@@ -129,5 +133,23 @@ func TestAChartKeepsASnapshotsAllergiesOnceItsSignerIsRevoked(t *testing.T) {
 			s.run(20 * time.Second)
 		}
 	}
-	knownbug.Expect(t, "N1006", slices.Min(shown) == longPages, "at once, after a restart and on a replacement it has %v of %d allergies", shown, longPages)
+	if slices.Min(shown) != longPages {
+		t.Errorf("at once, after a restart and on a replacement it has %v of %d allergies", shown, longPages)
+	}
+}
+
+// A thief could have signed a snapshot that no server had seen by the revocation.
+func TestAChartIsLentNothingByASnapshotThatComesAfterItsSignerIsRevoked(t *testing.T) {
+	s, disks := withoutItsSecondPage(t)
+	s.revokeWithoutTheFirstPhonesSnapshot(disks)
+	for _, next := range []func(){
+		func() { s.connect(s.phones[0]); s.run(20 * time.Second) },
+		func() { s.restart(); s.meetPhones() },
+		func() { s.replace(); s.meetPhones() },
+	} {
+		next()
+		if early := must(s.server.EarlyChart(longStay, nil)()); allergies(early) != longPages-1 || early.Early != nil {
+			t.Fatalf("the chart has %d of %d allergies, and says %+v", allergies(early), longPages, early.Early)
+		}
+	}
 }

@@ -59,6 +59,12 @@ func (g Guide) Revoked(signers Signers) bool {
 	return slices.ContainsFunc(g.signers, func(term event.Term) bool { return revoked(signers, term) })
 }
 
+// Outlasting is the guide, with Revoked no longer true on account of the servers that are revoked now. It is for relics.
+func (g Guide) Outlasting(signers Signers) Guide {
+	g.signers = slices.DeleteFunc(slices.Clone(g.signers), func(term event.Term) bool { return revoked(signers, term) })
+	return g
+}
+
 // Covered is the positions that the volumes speak for.
 func (g Guide) Covered() event.Spans { return g.covered }
 
