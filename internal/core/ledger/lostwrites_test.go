@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -81,4 +82,70 @@ func TestLostWritesAreListedAsTheyWereWrittenInWhateverOrderHoldersBringThem(t *
 			t.Fatalf("seed %d: holders brought %v, and the history is %v", seed, came, listed)
 		}
 	}
+}
+
+// drawBackups gives a phone's boots, each of which goes on from any earlier write, and which of those writes the last has.
+func drawBackups(random *rand.Rand) (boots [][]event.Event, kept map[uint64]uint32) {
+	var written []event.ID
+	for n := range 3 + random.IntN(4) {
+		var after event.ID
+		if n > 0 {
+			after = written[random.IntN(len(written))]
+		}
+		var boot []event.Event
+		for counter := range 1 + random.Uint32N(3) {
+			written = append(written, event.ID{Phone: 1, Boot: uint64(1 + n*5%7), Counter: counter + 1})
+			boot = append(boot, noteAt(written[len(written)-1], int64(len(written))))
+		}
+		boot[0].After = after
+		boots = append(boots, boot)
+	}
+	last := written[len(written)-1]
+	kept = map[uint64]uint32{last.Boot: last.Counter}
+	for _, boot := range slices.Backward(boots) {
+		if first := boot[0]; kept[first.ID.Boot] > 0 {
+			kept[first.After.Boot] = first.After.Counter
+		}
+	}
+	return boots, kept
+}
+
+// listAfterBackups has holders bring the lost writes of such a phone, a boot at a time in any order. It reports whether each
+// boot came after the write that it is linked to.
+func listAfterBackups(t *testing.T, seed uint64) (listed []int64, linked bool) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	boots, kept := drawBackups(random)
+	f := newFixture(t, 0)
+	f.OpenTerm(smallTerm)
+	var lost [][]event.Event
+	for _, boot := range boots {
+		n := kept[boot[0].ID.Boot]
+		for _, e := range boot[:n] {
+			f.Stamp(e, 100, false)
+		}
+		lost = append(lost, boot[n:])
+	}
+	random.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
+	linked = true
+	for _, e := range slices.Concat(lost...) {
+		linked = linked && (e.After.Counter == 0 || len(f.Stamps(e.After)) > 0)
+		f.StampCarried(e, 100, false)
+	}
+	return f.listedTimes(), linked
+}
+
+func TestLostWritesAreListedAsTheyWereWrittenWhicheverBackupsWereUsed(t *testing.T) {
+	var unlinked [][]int64
+	for seed := range uint64(500) {
+		switch listed, linked := listAfterBackups(t, seed); {
+		case slices.IsSorted(listed):
+		case linked:
+			t.Errorf("seed %d: the history is %v", seed, listed)
+		default:
+			unlinked = append(unlinked, listed)
+		}
+	}
+	t.Run("if a boot comes before the write that it is linked to", func(t *testing.T) {
+		knownbug.Expect(t, "N1140", len(unlinked) == 0, "%d of 500 histories are out of order", len(unlinked))
+	})
 }

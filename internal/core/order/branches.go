@@ -3,7 +3,7 @@ package order
 import "lifeboat/internal/model/event"
 
 // A Branch is a boot that goes on from an earlier point of its phone than some event, and so was begun without that event:
-// on a disk that was restored, damaged or cloned.
+// on a disk that was restored, damaged or cloned. So is each later boot of that disk.
 type Branch struct {
 	First event.ID // its first event that has a stamp
 	At    event.Position
@@ -16,17 +16,42 @@ func (x *Index) BranchesBeside(e *event.Event) (branches []Branch) {
 		return nil
 	}
 	past, fromStart := x.pastOf(e)
+	beside := besides{index: x, event: e.ID, past: past, fromStart: fromStart, known: map[*boot]bool{}}
 	for _, b := range x.byPhone[e.ID.Phone] {
 		if _, inPast := past[b.id.Boot]; inPast || len(b.stretches) == 0 {
 			continue
 		}
-		last, linked := past[b.after.Boot]
-		if linked && b.after.Counter <= last || fromStart && b.beginsDisk() && !b.unlinked {
+		if beside.has(b) {
 			first := b.stretches[0]
 			branches = append(branches, Branch{b.at(first.From), first.Span.First()})
 		}
 	}
 	return branches
+}
+
+// besides is the boots whose links lead back into an event's past without passing through the event.
+type besides struct {
+	index     *Index
+	event     event.ID
+	past      map[uint64]uint32
+	fromStart bool
+	known     map[*boot]bool
+}
+
+func (s besides) has(b *boot) bool {
+	if beside, known := s.known[b]; known || b == nil {
+		return beside
+	}
+	s.known[b] = false // in case the links make a ring
+	switch last, inPast := s.past[b.after.Boot]; {
+	case b.after.Counter == 0:
+		s.known[b] = s.fromStart && b.beginsDisk() && !b.unlinked
+	case inPast:
+		s.known[b] = b.after.Boot != s.event.Boot || b.after.Counter <= last
+	default:
+		s.known[b] = s.has(s.index.boots[b.after.OfBoot()])
+	}
+	return s.known[b]
 }
 
 // pastOf gives, by boot, the last counter that an event is known to follow, and whether those reach back to a disk's first write.
