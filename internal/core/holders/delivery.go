@@ -107,6 +107,7 @@ const (
 	Stamped                  // it is now
 	Filling                  // it is on its way into the hole that its first stamp left
 	ForReview                // it is stored for review
+	Rival                    // another write has its id, so it has gone to review under a new one
 )
 
 // A Tally is what has come from holders since the server started.
@@ -132,6 +133,9 @@ func (b *Books) Take(d Delivery, take func(e event.Event, hasRival bool) Outcome
 		outcome := take(e, h.list.Rivals.Has(e.ID))
 		b.Note(&e, outcome)
 		b.noteSource(h, e.ID, outcome)
+		if outcome == Rival {
+			h.differing.Add(e.ID)
+		}
 		if outcome == Declined {
 			declined.Add(e.ID)
 		} else {

@@ -84,6 +84,7 @@ type holder struct {
 	hasWanted  bool // at the last Review it had something to be asked for
 	ask        *Ask // nil unless it has been asked for some of that
 	rivalsSeen stretch.Ranges
+	differing  stretch.Ranges // those of them under which it has a write that the history lacks
 	released   stretch.Ranges // what it has been told to drop since its last list
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,6 +15,8 @@ const releaseEvery = time.Second
 type Release struct {
 	To  *clients.Session
 	IDs stretch.Ranges
+	// Times lets the holder see whether it has other writes under those ids, as it may from a clone.
+	Times []wire.SumOfTimes
 }
 
 // Releases lists those that are due. The function gives the positions, among some, that still need the phones which have them.
@@ -34,7 +37,7 @@ func (b *Books) Releases(unsafe func(event.Spans) event.Spans, reviewKeepsLeaver
 		}
 		if ids := b.releasable(h, safe, h.client.Member.Retiring && !reviewKeepsLeavers()); len(ids.Minus(h.released)) > 0 {
 			h.released = ids
-			due = append(due, Release{To: h.session, IDs: ids})
+			due = append(due, Release{To: h.session, IDs: ids, Times: b.timesOf(ids.Intersect(safe).Minus(h.rivalsSeen))})
 		}
 	}
 	return due
@@ -52,5 +55,30 @@ func (b *Books) releasable(h *holder, safe stretch.Ranges, leaving bool) stretch
 		}
 		return h.list.IDs.Intersect(safe.Union(rejected)).Minus(h.list.Rivals.Minus(h.rivalsSeen))
 	}
-	return h.list.IDs.Intersect(safe).Minus(h.list.Rivals)
+	return h.list.IDs.Intersect(safe).Minus(h.list.Rivals.Minus(h.rivalsSeen)).Minus(h.differing)
+}
+
+// timesOf leaves out a range whose writes the server cannot read.
+func (b *Books) timesOf(ids stretch.Ranges) (sums []wire.SumOfTimes) {
+	for _, r := range ids {
+		if sum, known := b.sumOfTimes(r); known {
+			sums = append(sums, wire.SumOfTimes{IDs: r, Sum: sum})
+		}
+	}
+	return sums
+}
+
+func (b *Books) sumOfTimes(ids stretch.Range) (total int64, known bool) {
+	var lots stretch.Lots
+	for id, at := range b.history.HeldOf(ids) {
+		lots = lots.With(id, at)
+	}
+	for _, lot := range lots {
+		sum, err := b.history.Ledger.SumOfTimes(lot.Span())
+		if err != nil {
+			return 0, false
+		}
+		total += sum
+	}
+	return total, lots.IDs().Covers(ids)
 }

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/carry"
@@ -72,11 +73,11 @@ func (p *Phone) onConvert(m *wire.Convert) error {
 
 // onDropCarried takes a release. As with its duty, the phone heeds only the server that has fenced it, or has revoked it.
 func (p *Phone) onDropCarried(m *wire.DropCarried) error {
-	if !m.IDs.Valid() {
+	if !m.IDs.Valid() || slices.ContainsFunc(m.Times, func(t wire.SumOfTimes) bool { return !t.IDs.Valid() }) {
 		return errBadRanges
 	}
 	if p.link.term == p.roster.Highest() || p.link.revoked {
-		p.carried.Drop(m.IDs)
+		p.carried.Drop(m.IDs.Minus(p.carried.MarkRivals(m.Times, p.link.carriedKeys)))
 	}
 	if p.link.revoked {
 		p.purging.purgedAt = 0 // or they would stay in its files until the next purge

@@ -46,7 +46,7 @@ func (s *Server) tendHolders() {
 		return len(pending) > 0
 	}
 	for _, release := range s.writes.holders.Releases(s.awaitForHolders, reviewKeepsLeavers) {
-		s.send(release.To, &wire.DropCarried{IDs: release.IDs})
+		s.send(release.To, &wire.DropCarried{IDs: release.IDs, Times: release.Times})
 	}
 	s.members.hubs.Tend(s.now.Mono, s.send)
 }
@@ -193,13 +193,15 @@ func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool)
 	if s.terms.Open() == 0 {
 		return holders.Declined
 	}
-	if hasRival {
-		switch differs, err := s.rebuild.review.HoldIfRival(e); {
-		case err != nil:
-			return holders.Declined
-		case differs:
-			return holders.Known
-		}
+	differs, err := s.holdIfRival(&e)
+	if hasRival { // the other may have the same time, or await review
+		differs, err = s.rebuild.review.HoldIfRival(e)
+	}
+	switch {
+	case err != nil:
+		return holders.Declined
+	case differs:
+		return holders.Rival
 	}
 	stamps := s.history.Provable(e.ID)
 	if len(stamps) > 0 && s.ledger.Holds(stamps[0]) {
@@ -243,7 +245,7 @@ func (s *Server) ReceiveCarried(key trust.Key, carried stretch.Stretch, hasRival
 		switch {
 		case outcome == holders.Known:
 			tally.Known++
-		case outcome == holders.ForReview:
+		case outcome == holders.ForReview, outcome == holders.Rival:
 			tally.ForReview++
 		case outcome != holders.Declined:
 			tally.New++

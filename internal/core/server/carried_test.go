@@ -31,12 +31,18 @@ func siteThatLostAPhone(t *testing.T) (*site, trust.Secret) {
 
 // plant puts an author's first write on a holder, with none of the holder's checks.
 func (s *site) plant(holder *phone.Phone, author, signer trust.Secret, drug string) {
+	s.plantAt(0, holder, author, signer, drug)
+}
+
+// plantAt is told when the write was made.
+func (s *site) plantAt(written int64, holder *phone.Phone, author, signer trust.Secret, drug string) stretch.Stretch {
 	e := event.Event{
-		ID: event.ID{Phone: roster.IDOf(author.Key()), Boot: 1, Counter: 1}, Kind: "dose",
+		ID: event.ID{Phone: roster.IDOf(author.Key()), Boot: 1, Counter: 1}, Time: written, Kind: "dose",
 		Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: fmt.Appendf(nil, `{"drug":%q}`, drug),
 	}
 	chain := stretch.Sign(s.root.Key(), signer, event.Hash{}, []event.Event{e})
 	holder.Carried().Add(carry.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}, 1<<20)
+	return chain.Pack()
 }
 
 func TestTwoCarriedWritesUnderOneIdAreBothKept(t *testing.T) {
@@ -75,4 +81,35 @@ func TestAHolderCannotForgeAnothersWrite(t *testing.T) {
 	s.plant(s.phones[1], author, author, "morphine")
 	s.run(5 * time.Second)
 	s.expect(server.CaughtUp, 1)
+}
+
+func TestACarriedWriteIsKeptIfTheServerHasItsClonesUnderTheSameID(t *testing.T) {
+	for _, age := range []time.Duration{0, 25 * time.Hour} { // after a day it is locked
+		s, author := siteThatLostAPhone(t)
+		s.plantAt(1, s.phones[0], author, author, "morphine")
+		s.plantAt(2, s.phones[1], author, author, "ketamine")
+		s.pass(age)
+		for range 2 {
+			s.replace()
+			s.connect(s.phones...)
+			s.run(10 * time.Second)
+			carried := len(s.phones[0].Carried().IDs()) + len(s.phones[1].Carried().IDs())
+			if status := s.expect(server.CaughtUp, 1); status.ForReview != 1 || carried != 1 {
+				t.Fatalf("after %v, %d are for review, and %d are still carried", age, status.ForReview, carried)
+			}
+		}
+	}
+}
+
+func TestAWriteInAHoldersFileIsKeptIfTheServerHasItsClonesUnderTheSameID(t *testing.T) {
+	s, author := siteThatLostAPhone(t)
+	s.plantAt(1, s.phones[1], author, author, "morphine")
+	inFile := s.plantAt(2, s.phones[0], author, author, "ketamine")
+	s.connect(s.phones[1:]...)
+	s.run(10 * time.Second)
+	var tally server.ReceivedWrites
+	check(t, s.server.ReceiveCarried(s.phones[0].Key(), inFile, false, &tally))
+	if tally.ForReview != 1 || len(s.server.ForReview()) != 1 {
+		t.Errorf("the file gave %+v", tally)
+	}
 }

@@ -173,6 +173,21 @@ func (s Stretch) Events() ([]event.Event, error) {
 	return events, nil
 }
 
+// Times is when each write was made. It decodes no body, and is nil if the stretch is locked or malformed.
+func (s Stretch) Times() (times []int64) {
+	if !s.IDs.Valid() || s.IDs.Len() > MaxWrites || s.Locked != nil {
+		return nil
+	}
+	entries, err := codec.DecodeIndex(s.Index, event.Position{}, s.IDs.Len())
+	if err != nil {
+		return nil
+	}
+	for i := range entries {
+		times = append(times, entries[i].Time)
+	}
+	return times
+}
+
 func (s Stretch) check(site, author trust.Key, events []event.Event) (Chain, error) {
 	for i := range events {
 		if events[i].Check() != nil {

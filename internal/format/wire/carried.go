@@ -70,6 +70,15 @@ type Carried struct {
 type DropCarried struct {
 	_   struct{} `cbor:",toarray"`
 	IDs stretch.Ranges
+	// Times is for those of them that the server knows only to have the same ids as its own. The holder keeps any that differ.
+	Times []SumOfTimes
+}
+
+// A SumOfTimes adds up when some writes were made.
+type SumOfTimes struct {
+	_   struct{} `cbor:",toarray"`
+	IDs stretch.Range
+	Sum int64
 }
 
 // Taken tells a phone that the server has some of its waiting writes already. The phone treats them as sent.
