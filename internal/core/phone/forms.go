@@ -154,8 +154,8 @@ func decodeForms(block []byte) (forms []form) {
 	return forms
 }
 
-// recorded finds the write that a form has become. It finds none if the form is new, or if its write was lost before it
-// was safe. It returns ErrFormUnread if it cannot tell.
+// recorded finds the write that a form has become. It finds none if the form is new. It returns ErrFormUnread if it cannot
+// tell, and ErrFormDamaged if the write was lost before it was safe.
 func (o *outbox) recorded(token string) (_ Notice, found bool, err error) {
 	if token == "" {
 		return Notice{}, false, nil
@@ -168,6 +168,8 @@ func (o *outbox) recorded(token string) (_ Notice, found bool, err error) {
 		return Notice{ID: f.id, State: event.Safe, Position: f.safeAt}, true, nil
 	case o.unreadable() > 0 && (listed || o.forms.mayLack(token)):
 		return Notice{}, false, ErrFormUnread
+	case listed && o.keepsForms:
+		return Notice{}, false, ErrFormDamaged
 	}
 	return Notice{}, false, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"lifeboat/internal/model/event"
@@ -55,11 +56,14 @@ func TestAWriteThatIsSafeTwiceTakesOnePlaceAmongTheForms(t *testing.T) {
 }
 
 func TestAFormWhoseWriteThePowerCutTookIsTakenAgain(t *testing.T) {
-	st := memstore.New()
-	o := bootOutbox(t, st, 1)
-	st.Delete(o.byID[o.add(write, "form").ID].key())
-	if notice, found, err := bootOutbox(t, st, 2).recorded("form"); found || err != nil {
-		t.Errorf("it gives %+v, %v", notice, err)
+	for seed := range uint64(200) {
+		st := memstore.New()
+		bootOutbox(t, st, 1).add(write, "form")
+		st.Crash(rand.New(rand.NewPCG(seed, 1)))
+		o := bootOutbox(t, st, 2)
+		if notice, found, err := o.recorded("form"); found != (o.writes.len() == 1) || err != nil {
+			t.Fatalf("seed %d: with %d writes it gives %+v, %v", seed, o.writes.len(), notice, err)
+		}
 	}
 }
 

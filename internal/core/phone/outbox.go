@@ -86,6 +86,8 @@ type outbox struct {
 	// ids names the writes that are not refused, and largeIDs those of them that travel apart between phones.
 	ids, largeIDs stretch.Ranges
 
+	keepsForms bool // on the disk, for later boots
+
 	batchHead *pending // the first write of the last batch that was asked for
 	batchLen  int
 }
@@ -93,7 +95,7 @@ type outbox struct {
 // openOutbox reads a store's outbox, for a boot whose first write will have an id. It changes nothing in the store if
 // it fails.
 func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
-	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget)}
+	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget), keepsForms: !cfg.FormsEndWithBoot}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
 	o.released = o.last
 	o.saved = lastSaved{before: o.last.Position, newest: o.last.Position}
@@ -106,17 +108,18 @@ func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
 	}
 	o.loadReceipts(keys)
 	o.unsend()
-	o.openForms(cfg)
+	o.openForms()
 	o.adoptOldForms(keys)
+	o.dropSpentHeaders(keys)
 	return o, nil
 }
 
 // openForms reads the list of forms, and adds to it those of the outbox that an earlier release took.
-func (o *outbox) openForms(cfg Config) {
-	if cfg.FormsEndWithBoot {
-		o.forms = loadForms(nil)
-	} else {
+func (o *outbox) openForms() {
+	if o.keepsForms {
 		o.forms = loadForms(o.store)
+	} else {
+		o.forms = loadForms(nil)
 	}
 	for w := range o.writes.all() {
 		if _, listed := o.forms.find(w.form); !listed {
@@ -145,8 +148,9 @@ func (o *outbox) add(e event.Event, token string) Notice {
 	}
 	o.next.Counter++
 	w := newPending(&e, o.last.Number+1, token)
-	o.noteForm(w)
 	w.size = o.put(w, pendingRecord{Event: e.Append(nil), Form: token})
+	w.size += o.putHeader(w, &e)
+	o.noteForm(w) // last, so that only damage, and no power cut, leaves a form without its write
 	o.track(w)
 	o.cache.add(w, &e)
 	if o.latest.Wrote != e.ID.Boot {

@@ -114,6 +114,7 @@ func (o *outbox) loadWrite(key string, number uint64) error {
 	}
 	w := newPending(&e, number, record.Form)
 	w.size = int32(len(key) + len(pack.Record(record)) + store.Overhead)
+	w.size += o.headerSize(w)
 	w.tried = true
 	if record.Reason != "" {
 		w.state = event.Refused
@@ -162,6 +163,9 @@ func (o *outbox) refuse(w *pending, reason string) {
 func (o *outbox) erase(w *pending) {
 	if w.dismissed {
 		o.store.Delete(dismissalKey(w.id))
+	}
+	if o.hasHeader(w) {
+		o.store.Delete(w.form.headerKey())
 	}
 	o.store.Delete(w.key())
 	o.setReceipt(w, nil)

@@ -236,12 +236,12 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
-	notice, repeated, err := p.outbox.recorded(w.Form)
+	notice, repeated, err := p.recorded(w)
 	if err != nil {
 		return event.ID{}, err
 	}
 	if !repeated {
-		if w, err = p.asAuthored(w); err != nil {
+		if w, err = p.asAuthored(w, p.outbox.next); err != nil {
 			return event.ID{}, err
 		}
 		notice = p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: p.fieldsOf(w, now), Body: w.Body}, w.Form)

@@ -62,7 +62,7 @@ func (p *Phone) User() User {
 }
 
 // asAuthored checks that the phone may write. It has the write name its carer, and encrypts it if it is a restricted note.
-func (p *Phone) asAuthored(w event.Write) (event.Write, error) {
+func (p *Phone) asAuthored(w event.Write, id event.ID) (event.Write, error) {
 	if !p.self().Role.Writes() {
 		return w, ErrMayNotWrite
 	}
@@ -70,7 +70,7 @@ func (p *Phone) asAuthored(w event.Write) (event.Write, error) {
 	if err != nil || !restricted.Is(w.Kind) {
 		return w, err
 	}
-	return restricted.Encrypt(w, p.roster.NoteKeys(), p.roster.Namesakes(), p.outbox.next.String())
+	return restricted.Encrypt(w, p.roster.NoteKeys(), p.roster.Namesakes(), id.String())
 }
 
 // withCarer names the carer who is signed in as the giver of the care, or as its recorder if the body names another giver.

@@ -1,0 +1,95 @@
+package server_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// damageOutbox destroys those of a disk's outbox records that have some text.
+func damageOutbox(disk *memstore.Store, text string) (records int) {
+	for key := range disk.List() {
+		if strings.HasPrefix(key, "o") && bytes.Contains(must(disk.Get(key)), []byte(text)) {
+			disk.Delete(key)
+			records++
+		}
+	}
+	return records
+}
+
+func TestAFormWhoseWriteIsDamagedBecomesTheSameWriteAgain(t *testing.T) {
+	for _, forms := range [][]string{{"damaged"}, {"damaged", "next"}, {"first", "damaged"}, {"first", "damaged", "next"}} {
+		for _, copied := range []bool{false, true} {
+			t.Run(fmt.Sprint(forms, copied), func(t *testing.T) {
+				s := newSite(t, server.Config{})
+				disk := s.enrolOnDisks(4, phone.Config{})[0]
+				must(s.phones[0].Write(s.now, doseOnForm("safe")))
+				s.syncAll()
+				p := s.startFirstOn(disk)
+				ids := map[string]event.ID{}
+				for _, form := range forms {
+					ids[form] = must(p.Write(s.now, doseOnForm(form)))
+				}
+				first, _ := p.OwnWrite(ids["damaged"])
+				if copied {
+					check(t, s.server.ReceiveWrites(p.Key(), []event.Event{first}, &server.ReceivedWrites{}))
+				}
+				damageOutbox(disk, "damaged")
+				s.run(time.Second)
+
+				p = s.startFirstOn(disk)
+				again, _ := p.OwnWrite(must(p.Write(s.now, doseOnForm("damaged"))))
+				if stretch.Digest(&again) != stretch.Digest(&first) {
+					t.Errorf("it was %+v, and is now %+v", first, again)
+				}
+				must(p.Write(s.now, doseOnForm("later")))
+				s.connect(p)
+				s.run(10 * time.Second)
+				s.expectAllSafe()
+				s.expect(server.Whole, len(forms)+2)
+				s.expectNoCopies()
+				if left := damageOutbox(disk, ""); left > 0 {
+					t.Errorf("the outbox still has %d records", left)
+				}
+			})
+		}
+	}
+}
+
+func TestAFormWhoseDamagedWriteCannotBeMadeAgainIsRefused(t *testing.T) {
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(4, phone.Config{})[0]
+	dose := doseOnForm("damaged")
+	must(s.startFirstOn(disk).Write(s.now, dose))
+	damageOutbox(disk, "damaged")
+	changed := dose
+	changed.Body = []byte(`{"drug":"ketamine"}`)
+	if id, err := s.startFirstOn(disk).Write(s.now, changed); !errors.Is(err, phone.ErrFormDamaged) {
+		t.Errorf("with another body it gives %s, %v", id, err)
+	}
+	damageOutbox(disk, "")
+	if id, err := s.startFirstOn(disk).Write(s.now, dose); !errors.Is(err, phone.ErrFormDamaged) {
+		t.Errorf("with its header lost too it gives %s, %v", id, err)
+	}
+}
+
+func TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged(t *testing.T) {
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(4, phone.Config{})[0]
+	must(s.startFirstOn(disk).Write(s.now, doseOnForm("")))
+	damageOutbox(disk, "morphine")
+	s.connect(s.startFirstOn(disk))
+	s.syncAll()
+	status := s.server.Status()
+	knownbug.Expect(t, "R34", status.Events == 1 || status.State != server.Whole || len(status.Except) > 0, "the dose is lost, and the site is plainly whole")
+}
