@@ -129,7 +129,7 @@ func (s *Salvager) Runs(o Opened) []OpenRun {
 
 // Reseal gives the valid entries of an excluded run that the history lacks, in new runs for the caller to keep.
 func (s *Salvager) Reseal(r OpenRun, signer run.Signer) (runs []run.Run) {
-	valid := s.valid(r).Union(s.borneOut(r))
+	valid := s.valid(r).Union(s.queue.borneOut(r.entries))
 	for _, span := range valid.Minus(s.history.Ledger.Held(valid)) {
 		runs = append(runs, signer.SealAll(ledger.Between(r.entries, span), run.Whole, codec.Quick)...)
 	}

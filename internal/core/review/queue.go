@@ -27,8 +27,9 @@ type Queue struct {
 	sightings map[event.ID]sighting
 	damaged   []string // the keys of records that could not be read
 
-	voidsNoted int                       // since it was opened
-	lacked     map[event.ID][]event.Span // the void positions of events that have not come
+	voidsNoted int                         // since it was opened
+	lacked     map[event.ID][]event.Span   // the void positions of events that have not come
+	vacancies  map[event.Position]event.ID // where held entries may go back to
 
 	// cleared has the revoked phones that have no untrusted stamp, each with the revision of its stamps when that was found.
 	cleared      map[event.PhoneID]int
@@ -50,6 +51,7 @@ type listing struct{ held, acts int }
 func OpenQueue(h *history.History, st store.Store) *Queue {
 	q := &Queue{history: h, store: st, sizes: held.List(st), lacked: map[event.ID][]event.Span{}, alike: map[[2]event.Position]bool{}}
 	q.sightings = map[event.ID]sighting{}
+	q.vacancies = map[event.Position]event.ID{}
 	for _, id := range q.IDs() {
 		h.NoteHeld(id)
 	}

@@ -71,22 +71,22 @@ func sameWrite(a, b *event.Event) bool {
 	return bytes.Equal(a.AsWritten().Append(nil), b.AsWritten().Append(nil))
 }
 
-// borneOut is the vacant positions of a run whose very events are in the history at others. They need no review. Their phones
+// borneOut is the vacant positions of some entries whose very events are in the history at others. They need no review. Their phones
 // have sent them again, or they were accepted by a server that had only the events.
-func (s *Salvager) borneOut(r OpenRun) event.Spans {
+func (q *Queue) borneOut(offered []event.Entry) event.Spans {
 	elsewhere := map[event.Position]*event.Entry{}
 	var stamps, same []event.Span
-	for _, e := range event.Pointers(r.entries) {
-		if e.Body == nil || !s.queue.vacant(e.Position) {
+	for _, e := range event.Pointers(offered) {
+		if e.Body == nil || !q.vacant(e.Position) {
 			continue
 		}
-		for _, at := range s.history.Ledger.Stamps(e.ID) {
+		for _, at := range q.history.Ledger.Stamps(e.ID) {
 			elsewhere[at] = e
 			stamps = append(stamps, at.Span())
 		}
 	}
 	for _, page := range event.SpansOf(stamps...).Pages() {
-		read, _ := s.history.Ledger.Reader(page)
+		read, _ := q.history.Ledger.Reader(page)
 		entries, _ := read() // the positions then stay listed as missing
 		for i := range entries {
 			if e := elsewhere[entries[i].Position]; e != nil && entries[i].Body != nil && sameWrite(&e.Event, &entries[i].Event) {
@@ -95,4 +95,26 @@ func (s *Salvager) borneOut(r OpenRun) event.Spans {
 		}
 	}
 	return event.SpansOf(same...)
+}
+
+// TakeBorneOut gives, in order, the held entries that have been borne out since they were held. The caller must seal each in its place.
+func (q *Queue) TakeBorneOut() (entries []event.Entry) {
+	var due []event.Position
+	for at, id := range q.vacancies {
+		if q.vacant(at) && q.history.HasEvent(id) {
+			due = append(due, at)
+		}
+	}
+	slices.SortFunc(due, event.Position.Compare)
+	for _, at := range due {
+		e, err := held.ReadEntry(q.store, at)
+		if err == nil {
+			entries = append(entries, e)
+		}
+		if !errors.Is(err, store.ErrUnreadable) {
+			delete(q.vacancies, at)
+		}
+	}
+	same := q.borneOut(entries)
+	return slices.DeleteFunc(entries, func(e event.Entry) bool { return !same.Has(e.Position) })
 }

@@ -31,6 +31,9 @@ func (q *Queue) NoteVoid(at event.Position, id event.ID) {
 
 // noteStampOf has a void position stop counting as missing, once its event is here.
 func (q *Queue) noteStampOf(id event.ID, at event.Position) {
+	if !q.history.Void.Has(at) && !q.Full() {
+		q.vacancies[at] = id
+	}
 	if _, isHeld := q.sizes[held.Key(id)]; isHeld || q.history.HasEvent(id) {
 		q.history.NoteInHand(at.Span())
 	} else if !q.Full() && !slices.Contains(q.lacked[id], at.Span()) {

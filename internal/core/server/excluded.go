@@ -19,6 +19,7 @@ func (s *Server) salvage() {
 	s.rebuild.salvager.SealDockets(s.air.sealer.Signer())
 	if s.rebuild.salvager.Due(s.now.Mono) {
 		s.spreadDockets()
+		s.sealInPlace(s.rebuild.review.TakeBorneOut())
 		s.settleSalvaged()
 		s.refuteForgery()
 		s.vouch()

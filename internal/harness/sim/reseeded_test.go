@@ -13,6 +13,7 @@ func TestStoriesWithManySeeds(t *testing.T) {
 		"closing-with-records-of-a-term-with-no-opening": {1, 40},
 		"copies-of-two-crews-outlive-a-second-server":    {1, 40},
 		"copies-released-in-an-outranked-term":           {1, 20},
+		"first-stamp-is-borne-out-later":                 {1, 40},
 		"live-seen-after-phones-roam":                    {1, 10},
 		"keepers-that-fall-behind":                       {100, 2},
 		"leaver-with-a-void-index":                       {86010662, 10},
