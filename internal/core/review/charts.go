@@ -53,6 +53,13 @@ func (q *Queue) SealCharts(ids []event.ID, now int64, keys KeyRing) []byte {
 	return keys[0].Encrypt(nil, pack.Encode(all))
 }
 
+// lacksCharts reports whether the roster should name the charts of an event that it lists, and does not.
+func (q *Queue) lacksCharts(id event.ID) bool {
+	r := q.history.Roster
+	author, _ := r.Member(id.Phone)
+	return r.HeldCharts(id) == nil && !author.WrittenOff && !r.Accepted(id) && !r.Rejected(id) && !r.Closed()
+}
+
 // allSightings covers the events that are held here, and those that an earlier server held.
 func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 	members := q.history.Roster

@@ -145,7 +145,8 @@ func (q *Queue) IDs() (ids []event.ID) {
 }
 
 // TakeUnlisted is the newly held events that the caller should put on the roster, so that a replacement knows what it lacks.
-func (q *Queue) TakeUnlisted() (fresh []event.ID) {
+// If it can name their charts, those that an earlier release listed with none are listed again.
+func (q *Queue) TakeUnlisted(keys KeyRing) (fresh []event.ID) {
 	onRoster := q.history.Roster.Reviewed()
 	now := listing{held: len(q.sizes), acts: q.history.Roster.CountActs()}
 	if now == q.listed {
@@ -159,7 +160,11 @@ func (q *Queue) TakeUnlisted() (fresh []event.ID) {
 		}
 	}
 	for _, id := range q.IDs() {
-		if _, known := onRoster[id]; !known && len(fresh) < room {
+		switch _, known := onRoster[id]; {
+		case !known && room > 0:
+			fresh = append(fresh, id)
+			room--
+		case known && len(keys) > 0 && q.lacksCharts(id):
 			fresh = append(fresh, id)
 		}
 	}

@@ -87,7 +87,7 @@ func (s *Server) listReview() {
 	if s.history.Term() == 0 {
 		return
 	}
-	if fresh := s.rebuild.review.TakeUnlisted(); len(fresh) > 0 {
+	if fresh := s.rebuild.review.TakeUnlisted(s.heldChartKeys); len(fresh) > 0 {
 		charts := s.rebuild.review.SealCharts(fresh, s.clock.Believed(), s.heldChartKeys)
 		_ = s.announce(roster.Change{Review: &roster.Review{Events: fresh}, HeldCharts: charts}) // the term is open, so it cannot fail
 	}
