@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store/memstore"
@@ -111,5 +112,37 @@ func TestAWriteInAHoldersFileIsKeptIfTheServerHasItsClonesUnderTheSameID(t *test
 	check(t, s.server.ReceiveCarried(s.phones[0].Key(), inFile, false, &tally))
 	if tally.ForReview != 1 || len(s.server.ForReview()) != 1 {
 		t.Errorf("the file gave %+v", tally)
+	}
+}
+
+func TestACarriedWriteIsKeptThoughItsClonesHasTheSameIDAndTime(t *testing.T) {
+	s, author := siteThatLostAPhone(t)
+	s.plant(s.phones[0], author, author, "morphine")
+	s.plant(s.phones[1], author, author, "ketamine")
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	knownbug.Expect(t, "R21", s.server.Status().ForReview == 1, "one of the two is dropped")
+}
+
+// The holder cannot tell which write of a range differs, so it offers them all.
+func TestAHolderKeepsOnlyTheCarriedWriteThatDiffers(t *testing.T) {
+	s, author := siteThatLostAPhone(t)
+	carried := func(counter uint32, written int64) carry.Arrival {
+		e := event.Event{
+			ID: event.ID{Phone: roster.IDOf(author.Key()), Boot: 1, Counter: counter}, Time: written, Kind: "dose",
+			Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: []byte(`{}`),
+		}
+		chain := stretch.Sign(s.root.Key(), author, event.Hash{}, []event.Event{e})
+		return carry.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}
+	}
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	s.receiveFromHolder(carried(1, 1).Packed, carried(2, 2).Packed)
+	holder := s.phones[1].Carried()
+	holder.Add(carried(2, 3), 1<<20)
+	holder.Add(carried(1, 1), 1<<20)
+	s.run(10 * time.Second)
+	if held, kept := s.server.ForReview(), holder.IDs(); len(held) != 1 || held[0].Time != 3 || kept.Len() != 1 || kept[0].From != 2 {
+		t.Errorf("%v are for review, and the holder keeps %v", held, kept)
 	}
 }

@@ -9,16 +9,25 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
-// siteOfFullPhones has four phones whose duty takes all their room, so that no new write can become safe.
-func siteOfFullPhones(t *testing.T) *site {
-	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: 300_000}}, 4)...)
+const filledBudget = 300_000
+
+// filledSite has four phones that have written until a write could not become safe.
+func filledSite(t *testing.T) *site {
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: filledBudget}}, 4)...)
 	for s.server.Status().Unsafe == 0 {
 		s.writeScans(32)
 		s.syncAll()
 	}
+	return s
+}
+
+// siteOfFullPhones has four phones whose duty takes all their room, so that no new write can become safe.
+func siteOfFullPhones(t *testing.T) *site {
+	s := filledSite(t)
 	for _, p := range s.phones {
 		p.SetBudget(p.RunStore().Bytes() * 101 / 100)
 	}
@@ -125,4 +134,39 @@ func TestFullPhonesDropAnIndexOnceItsAuthorHasTheReceipt(t *testing.T) {
 			t.Error("a full phone still has an index that nobody relies on")
 		}
 	}
+}
+
+// sendOutsideNotes sends the same writes each time. At a full site none becomes safe, and their index outgrows a quarter of a budget.
+func (s *site) sendOutsideNotes() {
+	for n := range 6000 {
+		patient := event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)}
+		must(s.server.Submit(fmt.Sprint("key-", n), event.Write{Entities: []event.Entity{patient}, Kind: "note", Body: []byte(`{}`)}))
+		if n%200 == 199 {
+			s.run(200 * time.Millisecond)
+		}
+	}
+}
+
+func TestNoNumberOfUnsafeWritesLeavesAFalseGap(t *testing.T) {
+	s := siteOfFullPhones(t)
+	s.sendOutsideNotes()
+	s.writeLater()
+	s.replace()
+	s.connect(s.phones...)
+	s.run(20 * time.Second)
+	s.sendOutsideNotes()
+	s.run(20 * time.Second)
+	missing := s.server.Status().Missing
+	knownbug.Expect(t, "R10", missing == 0, "every write has been sent again, and %d are listed as missing", missing)
+}
+
+// A folder stays within its budget only while its live records take no more than 85% of that.
+func TestTheIndexesOfUnsafeWritesStayWithinAPhonesBudget(t *testing.T) {
+	s := filledSite(t)
+	s.sendOutsideNotes()
+	var percent int64
+	for _, p := range s.phones {
+		percent = max(percent, 100*p.Status().Bytes/filledBudget)
+	}
+	knownbug.Expect(t, "R17", percent <= 85, "a phone's live records take %d%% of its budget", percent)
 }
