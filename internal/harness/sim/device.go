@@ -187,6 +187,7 @@ func (w *World) join(number int) *device {
 		for slices.ContainsFunc(w.phones, func(other *device) bool { return other.name == d.name }) {
 			d.name += "+"
 		}
+		w.wiped = append(w.wiped, w.phones[number])
 		w.phones[number] = d
 		d.disk.truth.Name = d.name
 	} else {

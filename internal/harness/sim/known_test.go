@@ -14,7 +14,6 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 	for id, words := range map[string]string{
 		"N971": "is not copied",
 		"N974": "reordered",
-		"N977": "is absent, and phone-4 has had it since",
 		"N978": "should have all that its author wrote",
 	} {
 		t.Run(id, func(t *testing.T) {

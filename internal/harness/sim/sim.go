@@ -45,6 +45,7 @@ type World struct {
 	padding  int                    // the bytes in them that do not compress
 	undo     []func()               // each ends a fault, unless that has ended
 	copied   map[event.PhoneID]bool // enrolments that have been on more than one disk
+	wiped    []*device              // as they were; others have their places among the phones
 	stolen   map[trust.Key]bool
 	openings map[event.Term]opening
 	// fastestClock and slowestPhone are the offsets furthest from the true time that any has had.
