@@ -8,6 +8,13 @@
 
 **What was rejected.** Marking every chart while any held event is absent: an operator cannot reject an event that the server lacks, so every order's form would stop for good.
 
-**Cost.** About 60 bytes on the roster for each batch of held events, and their keys. What 0.7.0 listed has no charts, and marks none.
+**Cost.** About 60 bytes on the roster for each batch of held events, and their keys.
 
 **Test.** `TestAReplacementKnowsWhichChartsAwaitedReview`.
+
+## What 0.7.0 listed
+
+Those records name no charts, so a replacement marked none. A server that has the events now lists them again, with their charts, once after its upgrade.
+`TestTheChartsOfWhatAnEarlierReleaseListedAreNamedForAReplacement` shows it.
+
+If the 0.7.0 server is lost before that, and the phone never connects, no device in reach knows the charts. The events are still listed under `except`. Only marking every chart could do more, which was rejected above.

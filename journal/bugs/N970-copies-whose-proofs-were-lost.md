@@ -18,6 +18,9 @@ A holder recognises a locked stretch by checking its signatures, which are not l
 
 If some of a locked stretch's writes have been saved, its author no longer has them to offer. On full holders the rest then stay local, though they are on three phones (seed 41018136). Nothing is lost.
 
+**Tried.** The author offered the rest of the stretch, and a holder took that beyond its room if it had those ids locked. The story then failed on none of 60 seeds, against 6.
+But the holder keeps both stretches, and so passes its budget, and a stolen phone could use the same door. That is a worse fault than a label which is too cautious, so it was left out.
+
 | Option, not built | Why not |
 | --- | --- |
 | Vouch by id alone | A clone's different write under that id would be called copied. |

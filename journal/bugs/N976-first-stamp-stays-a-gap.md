@@ -1,10 +1,12 @@
 # N976: after a revocation, one server had a write's first stamp and another did not
 
-**Found by** the simulator, at seed 41025688. Seed 7332339 showed the same sign once, and no longer repeats. **Open.** No record is lost.
+**Found by** the simulator, at seed 41025688. Seed 7332339 showed the same sign once, and no longer repeats. No record was lost.
 
 **Cause.** A server examines a revoked server's run once. It takes back each entry whose event is already in the history at another position (`Salvager.borneOut`).
 If the author sends its write again only afterwards, the first position stays a gap, and the write is listed at its second. The next server examines the run anew, and lists it at its first.
 
-**The fix to try.** The review queue has those entries. When an event that it holds enters the history, seal its entry in place, as an acceptance does. It was not built, for want of time to soak it.
+**Fix.** The review queue has those entries. Each second it looks for any whose event has entered the history, and the server seals those in place, by the same test.
 
-**Test.** `TestStoriesOfKnownBugs`, expected to fail. The story fails on 8 seeds of 40.
+**Test.** The story `first-stamp-is-borne-out-later`, on 40 seeds. It failed on 10 of 80 before, and on none after.
+
+**Cost.** For up to a second the write is listed at its later place.

@@ -12,3 +12,14 @@ The write was then sent again to a later server, and its first position stayed a
 **Tests.** `TestFullPhonesKeepAnIndexWhileItsAuthorIsAwayThroughTwoServers` and `TestFullPhonesKeepTheIndexOfAnOutsideWriteThatIsNeverSafe`.
 
 **Cost.** At a full site, such indexes now stay on phones, up to a quarter more than the budget. Beyond that the oldest go, and the gap can still happen.
+
+## Beyond that quarter (open)
+
+Four full phones with budgets of 300 kB were sent the index of 6,000 API writes. The server was replaced, and every write was sent again. 3,640 positions stayed listed as missing.
+
+**Tried: keeping every such index.** No gap was left. But phones' live records grew from 108% of the budget to 120%, and would grow with no bound. That is R17 made worse, so it was left out.
+
+**No rule meets all three promises.** A full site must go on taking writes, and a phone's room is bounded. Once an index is dropped, a position whose write was sent again looks just like one whose write was lost.
+To call it no gap would hide a loss. An operator can write it off.
+
+`TestNoNumberOfUnsafeWritesLeavesAFalseGap` is expected to fail.

@@ -11,3 +11,22 @@
 **What is left.** If other phones have a copy, they give it to the server by themselves. If none has, the only copy is gone: `phone run` has no chart to restore it from. To keep every unsent write in memory, as 0.6.0 did, took gigabytes after days with no server. A write of an earlier run has no line, so its damage is only logged.
 
 **Test.** `TestTheWriterIsToldOfALineThatTheDiskHasDamaged`.
+
+## A write whose only copy is damaged (open)
+
+Since [N1003](N1003-damaged-form-is-recorded-twice.md), a line with a form can be sent again, and becomes the same write.
+
+**Tried: storing each write twice.** An outbox of 200 doses was damaged at a random place, 100 times each way.
+
+| Trials that lost a write | One record (26 kB) | Two records (51 kB) |
+| --- | --- | --- |
+| One bit changed | 100 | 0 |
+| 512 bytes zeroed | 100 | 100 |
+| 4 KiB zeroed | 100 | 100 |
+
+The log puts the two side by side, and disks fail by the sector. It doubles an outbox that can be gigabytes, so it was left out. A second file would double each write's syncs, and was not built.
+No layout outlives all damage to the only device that has a write, which is why promise 1 counts that as losing the phone.
+
+**Telling the site** needs a lasting note of the newest id at each write, since a damaged record no longer says which it was. That was not built. The site learns only from a later write of the same boot.
+
+`TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged` is expected to fail.

@@ -1,0 +1,21 @@
+# N1073: after a restore from a newer backup, a lost write was listed last
+
+**Found by** an independent tester (a model). **Fixed, but for N1140 below.**
+
+**How it showed.** In an outage a phone was restored from an old backup, recorded green, and was restored from a newer one. It then recorded red. Holders brought green, and it was listed after red.
+
+**Cause.** A lost write could be put only before a boot that was linked straight into its own past. Red's boot was linked to a later write, of another branch.
+
+**Fix.** Any boot counts whose links lead back into that past without passing through the write (`order/branches.go`). The clock still decides among those.
+
+**Test.** `TestLostWritesAreListedAsTheyWereWrittenWhicheverBackupsWereUsed` draws 500 histories, in which each boot goes on from any earlier write. The older test had only one backup.
+214 were out of order before the fix, and 21 are now.
+
+**Cost.** A clone's write with a slow clock has more boots that it can be put before, as in N974.
+
+## N1140, open
+
+In each of those 21, holders bring a lost boot before the lost write that it is linked to. Its past is then unknown, so it gets no note. The earlier write's note places both when it comes, unless the phone used
+another backup between the two. They then belong in two places, and a note has one.
+
+Two cures were weighed, and neither was built. To go by the clock where the links break off could contradict a link that comes later ([N924](N924-lost-boots-listed-last.md)). A note with several places is a new stored format.
