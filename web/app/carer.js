@@ -100,7 +100,7 @@ function typeName() {
 /** Asks who is giving care. */
 export async function chooseCarer() {
   if (!hasCarers()) return typeName();
-  if (await signIn(true)) await noteCarer();
+  await signIn(true, noteCarer);
 }
 
 /** The question that is being asked, so that it is never on the screen twice. @type {Promise<void> | undefined} */

@@ -32,7 +32,7 @@ for (const name of ["pointerdown", "keydown"]) {
 export async function lock() {
   void resetCarer();
   await new Promise((unlocked) => {
-    const useOwnPin = async () => (await signIn(false)) && unlocked(noteCarer());
+    const useOwnPin = async () => (await signIn(false, noteCarer)) && unlocked(undefined);
     void demandPin(unsaved, hasCarers() && button(t("roles.use_own_pin"), useOwnPin, "primary")).then(unlocked);
   });
   touched = clocks();

@@ -33,28 +33,33 @@ async function tryPin(name, pin, notice) {
 /**
  * Asks for a name and a PIN, and resolves to whether the phone has a new user.
  * @param {boolean} pinOptional Somebody who has no PIN may go on, since the phone is unlocked already.
+ * @param {() => Promise<void>} noteUser Tells the app of its new user. The dialog stays until then, or what they did first would count as the last user's.
  */
-export async function signIn(pinOptional) {
+export async function signIn(pinOptional, noteUser) {
   const listed = await call("carers");
   const name = h("input", { required: true, maxlength: 60, pattern: ".*\\S.*", list: "carers" });
   const pin = h("input", { required: true, type: "password", inputmode: "numeric", dir: "ltr" });
   const notice = h("p", { role: "alert" });
   const submit = h("button", { class: "primary" }, t("roles.sign_in"));
 
+  async function finish() {
+    await noteUser();
+    dialog.close("done");
+  }
   /** @param {Event} event */
   async function onsubmit(event) {
     event.preventDefault();
     submit.disabled = true;
     const right = await tryPin(await call("findCarer", name.value), pin.value, notice);
+    if (right) await finish();
+    else fill(notice, t("roles.wrong"));
     submit.disabled = false;
     pin.value = "";
-    if (right) dialog.close("done");
-    else fill(notice, t("roles.wrong"));
   }
   async function goWithoutPin() {
     if (!name.reportValidity()) return;
     await call("useWithoutPin", name.value.trim());
-    dialog.close("done");
+    await finish();
   }
   /** @param {string} recent */
   function pick(recent) {

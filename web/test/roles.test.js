@@ -172,6 +172,25 @@ test("a restricted note keeps a typed reader, stays off paper, and closes on Bac
   await opened.waitFor({ state: "detached" });
 });
 
+test("a note that is opened straight after signing in stays open, though the engine is slow", async (t) => {
+  const { site, first } = await ward(t);
+  const pin = /\d{6}/.exec(site.run("carers", "add", "Amal Haddad"))?.[0] ?? "";
+  await first.button(/no PIN/).waitFor();
+  await first.openChart("P-1");
+  await first.record("Restricted note", { Note: secret, "Find a carer": "Amal Haddad" });
+  await first.page.locator("button.carer").click();
+  await first.page.evaluate(() => {
+    const post = Reflect.get(Worker.prototype, "postMessage");
+    Worker.prototype.postMessage = function (/** @type {{ method: string }} */ message) {
+      setTimeout(() => post.call(this, message), ["status", "work"].includes(message.method) ? 3000 : 0);
+    };
+  });
+  await signIn(first, "Amal Haddad", pin);
+  await first.press("Open");
+  await first.page.locator("button.carer", { hasText: "Amal Haddad" }).waitFor();
+  await first.sees(secret);
+});
+
 test("a revoked phone is no longer among the ticked ones", async (t) => {
   const { site, operator } = await ward(t);
   await press(operator, "Phones");

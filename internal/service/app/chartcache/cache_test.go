@@ -179,6 +179,17 @@ func TestTidyDropsOnlyWhatIsIdleAndNotNeeded(t *testing.T) {
 	}
 }
 
+func TestACacheWithNoRoomKeepsNoSlack(t *testing.T) {
+	c := Open(memstore.New(), 1, func(event.Entity, *event.Entry) {})
+	for n, page := range pages() {
+		read(c, page)
+		tidy(c, 0)
+		if card := c.Card(ours); card.Size == 0 || card.Size > card.Compacted {
+			t.Fatalf("after page %d the chart takes %d bytes, and took %d when it was last compacted", n, card.Size, card.Compacted)
+		}
+	}
+}
+
 func tidy(c *Cache, now int64) {
 	needs := map[event.Entity]Need{ours: Needed}
 	for range c.Tidy(now, func(e event.Entity) Need { return needs[e] }) {

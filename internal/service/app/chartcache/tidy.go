@@ -111,6 +111,9 @@ func (c *Cache) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{}]
 			}, c.unfollow)
 			c.shed(c.space.room, func(card *Card) bool { return card.Depth == Unfollowed && idle(card) }, c.forget)
 		}
+		if c.Bytes() > c.space.room && !each(c.compactIfGrown) {
+			return
+		}
 		for c.Bytes() > c.space.room && c.space.recent > leastRecent {
 			c.space.recent /= recentStep
 			if !each(c.compact) {
@@ -192,6 +195,13 @@ func (c *Cache) compact(card *Card) {
 	card.Owed = card.Owed || card.Depth == Brief && len(unneeded) > 0
 	c.put(card, [][]byte{pack.Deflate(canonical)})
 	c.decoded.drop(card.Entity)
+}
+
+// compactIfGrown takes back the slack that tidy allows a chart, for when there is no room for it.
+func (c *Cache) compactIfGrown(card *Card) {
+	if card.Size > card.Compacted {
+		c.compact(card)
+	}
 }
 
 // makeBare leaves of a unit's chart only what the unit was, and what became of it.
