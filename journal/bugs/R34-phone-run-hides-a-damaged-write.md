@@ -27,6 +27,6 @@ Since [N1003](N1003-damaged-form-is-recorded-twice.md), a line with a form can b
 The log puts the two side by side, and disks fail by the sector. It doubles an outbox that can be gigabytes, so it was left out. A second file would double each write's syncs, and was not built.
 No layout outlives all damage to the only device that has a write, which is why promise 1 counts that as losing the phone.
 
-**Telling the site** needs a lasting note of the newest id at each write, since a damaged record no longer says which it was. That was not built. The site learns only from a later write of the same boot.
+**Telling the site** needs a lasting note of the newest id at each write, since a damaged record no longer says which it was. That was not built. The site learns only from a later write that shows the hole.
 
 `TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged` is expected to fail.

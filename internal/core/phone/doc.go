@@ -33,6 +33,7 @@
 //	silence.go     pings, and when to give up on a connection
 //	outbox.go      the phone's own writes; submit.go sends them; outboxstore.go and receipts.go store them
 //	forms.go       the tokens by which a write that is entered twice counts once
+//	headers.go     what it takes to make a form's damaged write again
 //	seen.go        what a write says that its author had seen; recall.go and unheld.go help it
 //	role.go        what the phone may do; user.go is who is using it
 //	accesslog.go   what its users have read; notes.go opens restricted notes for them

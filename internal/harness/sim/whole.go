@@ -48,7 +48,8 @@ func (w *World) forgotNothing(id event.PhoneID) bool {
 // mistakes reports whether the server has heard another device with this one's key, in the boot in which that was
 // copied. It cannot tell the copy's arrival from a restart of a phone that had handed over everything.
 func (l *leader) mistakes(d *device) bool {
-	return slices.ContainsFunc(l.world.phones, func(other *device) bool { return other != d && other.id == d.id && other.heardAsImagedBy == l })
+	devices := slices.Concat(l.world.phones, l.world.wiped)
+	return slices.ContainsFunc(devices, func(other *device) bool { return other != d && other.id == d.id && other.heardAsImagedBy == l })
 }
 
 // early reports whether the phone joined before the site's founding, with no witness.
