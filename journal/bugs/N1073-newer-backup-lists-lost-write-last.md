@@ -11,6 +11,9 @@
 **Test.** `TestLostWritesAreListedAsTheyWereWrittenWhicheverBackupsWereUsed` draws 500 histories, in which each boot goes on from any earlier write. The older test had only one backup.
 214 were out of order before the fix, and 21 are now.
 
+**What went wrong.** The simulator refused the first version, at seed 60000956. A phone and its clone had restarted and written at once, with clocks 0.2 s apart, and the later write was moved ahead.
+So a write that had seen the other branch is moved only if the clocks differ by over 2 s. `TestClonesThatWriteAtOnceAreNotOrderedByTheirClocks` has both sides.
+
 **Cost.** A clone's write with a slow clock has more boots that it can be put before, as in N974.
 
 ## N1140, open

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/core/order"
 	"lifeboat/internal/model/event"
@@ -10,6 +11,9 @@ import (
 // A phone that is restored or damaged goes on without the writes that it lost, and holders may then bring those back. No link
 // leads from the new writes to them. Only the phone's clock is left, so a server asks that once, and notes the answer on the entry.
 
+// clocksDiffer is how far apart two sound phones may have the site's time.
+const clocksDiffer = 2 * time.Second
+
 // StampCarried is Stamp for a write that a holder has brought.
 func (l *Ledger) StampCarried(e event.Event, seconds int64, essential bool) event.Position {
 	return l.stamp(e, seconds, essential, l.placeOfLost(&e, seconds), 0)
@@ -17,8 +21,15 @@ func (l *Ledger) StampCarried(e event.Event, seconds int64, essential bool) even
 
 // placeOfLost is zero unless the event's phone has lost it, and has written since.
 func (l *Ledger) placeOfLost(e *event.Event, seconds int64) (lost event.Lost) {
-	later := slices.DeleteFunc(l.stamps.BranchesBeside(e), func(b order.Branch) bool {
-		return !l.wasWrittenBefore(e, b.At) || l.setBackSince(b.At, seconds)
+	later := l.stamps.BranchesBeside(e)
+	// If it had seen another branch, the two may be on clones that are both in use, each with its own clock.
+	sideBySide := slices.ContainsFunc(later, func(b order.Branch) bool { return !e.Seen.Last().Before(b.At) })
+	later = slices.DeleteFunc(later, func(b order.Branch) bool {
+		atLatest := *e
+		if sideBySide && b.Continues {
+			atLatest.Time += clocksDiffer.Milliseconds()
+		}
+		return !l.wasWrittenBefore(&atLatest, b.At) || l.setBackSince(b.At, seconds)
 	})
 	if len(later) == 0 {
 		return lost

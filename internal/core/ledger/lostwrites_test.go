@@ -149,3 +149,24 @@ func TestLostWritesAreListedAsTheyWereWrittenWhicheverBackupsWereUsed(t *testing
 		knownbug.Expect(t, "N1140", len(unlinked) == 0, "%d of 500 histories are out of order", len(unlinked))
 	})
 }
+
+func TestClonesThatWriteAtOnceAreNotOrderedByTheirClocks(t *testing.T) {
+	for written, want := range map[int64][]int64{19: {1, 2, 20, 19}, 10: {1, 2, 10, 20}} {
+		f := newFixture(t, 0)
+		f.OpenTerm(smallTerm)
+		firstOf := func(boot, after uint64, seconds int64) event.Event {
+			e := noteAt(event.ID{Phone: 1, Boot: boot, Counter: 1}, seconds)
+			e.After = event.ID{Phone: 1, Boot: after, Counter: 1}
+			return e
+		}
+		f.Stamp(noteAt(event.ID{Phone: 1, Boot: 1, Counter: 1}, 1), 100, false)
+		twins := f.Stamp(firstOf(2, 1, 2), 100, false)
+		f.Stamp(firstOf(3, 2, 20), 100, false)
+		e := firstOf(4, 1, written)
+		e.Seen.All = event.Spans{twins.Span()}.FromStart()
+		f.StampCarried(e, 100, false)
+		if listed := f.listedTimes(); !slices.Equal(listed, want) {
+			t.Errorf("the history is %v, and not %v", listed, want)
+		}
+	}
+}

@@ -7,6 +7,8 @@ import "lifeboat/internal/model/event"
 type Branch struct {
 	First event.ID // its first event that has a stamp
 	At    event.Position
+	// Continues is set if it follows writes that the event does not. Otherwise it is where the two disks part.
+	Continues bool
 }
 
 // BranchesBeside gives those of an event that has no stamp yet, in no order.
@@ -23,7 +25,7 @@ func (x *Index) BranchesBeside(e *event.Event) (branches []Branch) {
 		}
 		if beside.has(b) {
 			first := b.stretches[0]
-			branches = append(branches, Branch{b.at(first.From), first.Span.First()})
+			branches = append(branches, Branch{b.at(first.From), first.Span.First(), b.after.Counter > past[b.after.Boot]})
 		}
 	}
 	return branches
