@@ -27,7 +27,7 @@ A write in a holder's file is compared too.
 
 **Tests.** `TestACarriedWriteIsKeptIfTheServerHasItsClonesUnderTheSameID`, `TestAWriteInAHoldersFileIsKeptIfTheServerHasItsClonesUnderTheSameID` and `TestAHolderKeepsOnlyTheCarriedWriteThatDiffers`.
 
-**Cost.** About 30 bytes for each range of a release, and the holder decodes each stretch's index once more. The comparison comes once the other write is safe, so the site can say `whole` for a moment before it.
+**Cost.** About 30 bytes for each range of a release, and the holder decodes each stretch's index once more. To release three holders of 300,000 writes took the server 0.13 s, and each holder up to 0.3 s, in one run. The comparison comes once the other write is safe, so the site can say `whole` for a moment before it.
 
 ## Still open
 

@@ -14,3 +14,14 @@ Nothing says whose chart it is, so every chart is marked. Once it is written off
 **Test.** `TestAHoleInAPhonesCountersIsListedAndMarksCharts`.
 
 **Cost.** A site whose written-off phone left a hole now says `gaps` until those are written off too.
+
+## A former site's phones (open)
+
+Their holes are listed only if the export named them. Today's exports do ([N1013](N1013.md)), and those up to 0.7.0 do not.
+
+**Tried: listing them like any other.** A real 0.7.0 site rejected a phone's write under review, and the phone wrote again. The export had a link to the rejected write, and no word of the rejection.
+The site that imported it then listed a missing record, and marked the chart as partial, though nothing was missing. So it was left out.
+
+**No rule can do better with such a file.** A write that was lost leaves the same hole as one that was rejected. Upgrade the old site before exporting it.
+
+`TestAHoleInTheCountersOfAFormerSitesPhoneIsListed` is expected to fail.
