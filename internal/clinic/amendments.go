@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -22,11 +23,13 @@ type Amendments struct {
 	// Chains are the entities that it speaks for, and that have records.
 	Chains []event.Entity
 
-	charts   map[event.Entity]*amended // by the type that was meant, and the key as it was written
-	moved    map[event.ID]string       // the key that a split gave each record
-	followed map[event.ID]string       // and the key of each correction that went with one
-	wrong    map[event.ID]bool         // the records whose authors' clocks were wrong
-	zone     *time.Location            // in which a date alone is read
+	charts   map[event.Entity]*amended   // by the type that was meant, and the key as it was written
+	moved    map[event.ID]string         // the key that a split gave each record
+	followed map[event.ID]string         // and the key of each correction that went with one
+	wrong    map[event.ID]bool           // the records whose authors' clocks were wrong
+	replaced map[event.ID]record.History // the earlier versions of each FHIR dose
+	versions int                         // the bytes in those
+	zone     *time.Location              // in which a date alone is read
 }
 
 type amended struct {
@@ -47,7 +50,7 @@ func (s Site) Amendments(entity event.Entity) (*Amendments, error) {
 
 // amendments gives a patient's family too.
 func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err error) {
-	a = &Amendments{charts: map[event.Entity]*amended{}, zone: s.Zone}
+	a = &Amendments{charts: map[event.Entity]*amended{}, replaced: map[event.ID]record.History{}, zone: s.Zone}
 	switch record.TypeOf(entity) {
 	case record.PatientType:
 		f, err = s.family(entity.Key)
@@ -85,6 +88,7 @@ func (a *Amendments) addFamily(s Site, f *family) error {
 			if r.Kind == record.KindMerge || r.Kind == record.KindSplit || r.Kind == record.KindTransfusion { // either side can undo these, and undo that
 				charts[p].struck[r.ID] = r.Struck
 			}
+			a.keepVersions(r)
 		}
 	}
 	for _, entity := range f.Chains {
@@ -98,6 +102,19 @@ func (a *Amendments) addFamily(s Site, f *family) error {
 		}
 	}
 	return nil
+}
+
+// keepVersions copies what a record Replaced, which would otherwise keep its whole chart in memory.
+func (a *Amendments) keepVersions(r *record.Record) {
+	for _, old := range r.Replaced {
+		entry := *old.Entry
+		entry.Body = bytes.Clone(entry.Body)
+		kept := record.NewRecord(&entry)
+		kept.Zone, kept.WrongClock = old.Zone, old.WrongClock
+		kept.StatedTime() // now, since it remembers the answer, and readers share it
+		a.replaced[r.ID] = append(a.replaced[r.ID], kept)
+		a.versions += entry.Weight()
+	}
 }
 
 func (a *Amendments) addChains(s Site, read record.Chains) {
@@ -116,7 +133,8 @@ func (a *Amendments) addChains(s Site, read record.Chains) {
 
 // Size is how many things it remembers.
 func (a *Amendments) Size() int {
-	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong)
+	const bytesEach = 60
+	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong) + a.versions/bytesEach
 	for _, chart := range a.charts {
 		size += len(chart.struck) / len(a.charts) // merged keys share one
 	}
@@ -139,6 +157,7 @@ func (a *Amendments) Record(e *event.Entry) *record.Record {
 	r := record.NewRecord(e)
 	r.Zone = a.zone
 	r.WrongClock = a.wrong[e.ID]
+	r.Replaced = a.replaced[e.ID]
 	switch {
 	case len(a.moved)+len(a.followed) == 0:
 	case r.Movable():

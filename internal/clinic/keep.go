@@ -206,5 +206,10 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 			finished[o.Withheld.ID] = false
 		}
 	}
+	for _, versions := range record.History(p.Timeline).DoseVersions() { // an earlier one would count without the last
+		for _, r := range versions {
+			finished[r.ID] = finished[versions.Last().ID]
+		}
+	}
 	return finished
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // sendAgain writes FHIR doses under one id, a minute apart. Each is a status, a drug, an amount and how long ago it was
-// given, with a dash for what is left out.
+// given, with a dash for what is left out. A fifth word is its versionId, or how long ago it was last updated.
 func sendAgain(t *testing.T, versions ...string) (s *clinictest.Story, ids []event.ID) {
 	s = clinictest.New()
 	s.Write(0, "P", "register", `{"admit":true}`)
@@ -30,6 +30,13 @@ func sendAgain(t *testing.T, versions ...string) (s *clinictest.Story, ids []eve
 		for i, name := range []string{"status", "drug", "dose", "effectiveDateTime"} {
 			if words[i] != "-" {
 				body += fmt.Sprintf(",%q:%q", name, words[i])
+			}
+		}
+		for _, mark := range words[4:] {
+			if ago, err := time.ParseDuration(mark); err == nil {
+				body += fmt.Sprintf(`,"meta":{"versionId":"x","lastUpdated":%q}`, began.Add(-ago).Format(time.RFC3339))
+			} else {
+				body += fmt.Sprintf(`,"meta":{"versionId":%q}`, mark)
 			}
 		}
 		s.Now = s.Now.Add(time.Minute)
@@ -61,6 +68,17 @@ func TestADoseThatFHIRSendsAgainCountsOnceAndOneThatMayBeAnotherIsRaised(t *test
 		{[]string{"completed cefazolin 2g 1h", "not-done cefazolin 2g 1h"}, "", false},
 		{[]string{"in-progress cefazolin 2g 1h", "completed cefazolin 2g 1h", "entered-in-error - - -"}, "", false},
 		{[]string{"completed cefazolin 2g 1h", "entered-in-error - - -", "completed cefazolin 2g 1h"}, "2g", false},
+		// An older version comes late.
+		{[]string{"completed cefazolin 2g 1h 2", "not-done cefazolin 2g 1h 1"}, "2g", false},
+		{[]string{"completed cefazolin 2g 1h 10", "completed cefazolin 20g 1h 9"}, "2g", false},
+		{[]string{"completed cefazolin 2g 1h 5m", "in-progress cefazolin 1g 1h 50m"}, "2g", false},
+		{[]string{"completed cefazolin - - 2", "in-progress cefazolin 2g 1h 1"}, "2g", false},
+		{[]string{"completed cefazolin 2g - 2", "in-progress cefazolin 2g - 1"}, "2g", false},
+		{[]string{"entered-in-error - - - 3", "in-progress cefazolin 2g 1h 1", "completed cefazolin 2g 30m 2"}, "", false},
+		{[]string{"not-done cefazolin 2g 2h 2", "completed cefazolin 2g 1h 1"}, "2g", true},
+		{[]string{"in-progress cefazolin 1g 3h 1", "completed cefazolin - 170m 2", "in-progress cefazolin 2g 1h 1", "completed cefazolin - - 2"}, "1g 2g", true},
+		{[]string{"in-progress cefazolin 1g - 1", "completed cefazolin 1g - 2", "in-progress cefazolin 2g - 1"}, "1g 2g", true},
+		{[]string{"completed cefazolin 1g 9h 1", "entered-in-error - - - 2", "completed cefazolin 2g 1h 1"}, "2g", true},
 		// One id for several doses, or a correction of the time or the drug.
 		{[]string{"completed cefazolin 2g 9h", "completed cefazolin 2g 1h"}, "2g 2g", true},
 		{[]string{"in-progress cefazolin 2g 9h", "completed cefazolin 2g 1h"}, "2g 2g", true},
@@ -82,10 +100,11 @@ func TestADoseThatFHIRSendsAgainCountsOnceAndOneThatMayBeAnotherIsRaised(t *test
 	}
 }
 
-func TestStaffWhoCorrectedEitherVersionOfADoseStillHaveTheOther(t *testing.T) {
+func TestStaffWhoWereShownBothVersionsOfADoseAndCorrectedEitherStillHaveTheOther(t *testing.T) {
 	for corrected := range 2 {
 		s, ids := sendAgain(t, "in-progress cefazolin 2g 1h", "completed cefazolin 2g 1h")
 		s.Write(1, "P", "correction", `{"target":%q}`, ids[corrected])
+		s.Entries[len(s.Entries)-1].Fields = "" // as 0.7.0 wrote it
 		equal(t, "what was given", amountsGiven(patient(t, s, "P")), "2g")
 	}
 }
@@ -96,4 +115,68 @@ func TestADoseThatFHIRWithdrawsAtAnotherTimeIsRaisedUntilItIsCorrected(t *testin
 	s.Write(1, "P", "correction", `{"target":%q}`, ids[0])
 	p := patient(t, s, "P")
 	equal(t, "the order and the alerts", []any{p.Orders[0].DueState, len(p.Alerts)}, []any{"yes", 0})
+}
+
+func TestCorrectingADoseThatWasSentAgainWithdrawsEveryVersion(t *testing.T) {
+	for standing, versions := range [][]string{
+		{"completed cefazolin 2g 1h 2", "completed cefazolin 20g 1h 1"},
+		{"completed cefazolin 20g 1h", "completed cefazolin 2g 1h"},
+		{"in-progress cefazolin 20g 1h", "in-progress cefazolin 2g 1h", "completed cefazolin - -"},
+	} {
+		s, ids := sendAgain(t, versions...)
+		correction := s.Write(1, "P", "Correction", `{"target":%q}`, ids[standing])
+		p := patient(t, s, "P")
+		equal(t, "what was given, the order and the alerts", []any{amountsGiven(p), p.Orders[0].DueState, len(p.Alerts)}, []any{"", "yes", 0})
+		s.Write(1, "P", "correction", `{"target":%q}`, correction)
+		equal(t, "once that is undone", amountsGiven(patient(t, s, "P")), "2g")
+	}
+}
+
+func TestCorrectingFHIRsWithdrawalRestoresTheDose(t *testing.T) {
+	for _, withdrawal := range []string{"entered-in-error - - -", "not-done cefazolin 2g 1h"} {
+		s, ids := sendAgain(t, "completed cefazolin 2g 1h", withdrawal)
+		s.Write(1, "P", "correction", `{"target":%q}`, ids[1])
+		equal(t, "what was given", amountsGiven(patient(t, s, "P")), "2g")
+	}
+}
+
+func TestASplitTakesEveryVersionOfADose(t *testing.T) {
+	s, ids := sendAgain(t, "in-progress cefazolin 2g 1h", "completed cefazolin - -")
+	expect := func(when, p, q string) {
+		t.Helper()
+		equal(t, when, []string{"P", amountsGiven(patient(t, s, "P")), "Q", amountsGiven(patient(t, s, "Q"))}, []string{"P", p, "Q", q})
+	}
+	sent := string(s.Entries[2].Body)
+	split := s.Write(1, "P Q", "split", `{"into":"Q","records":[%q]}`, ids[1])
+	expect("after the split", "", "2g")
+	undoing := s.Write(1, "P Q", "correction", `{"target":%q}`, split)
+	expect("once it is undone", "2g", "")
+	s.Write(1, "P Q", "correction", `{"target":%q}`, undoing)
+	amended := s.Write(0, "P", "drug_dose", "%s", strings.Replace(sent, "2g", "3g", 1))
+	expect("with a later version on the first chart", "", "3g")
+	back := s.Write(1, "Q P", "split", `{"into":"P","records":[%q]}`, amended)
+	expect("once it is split back", "3g", "")
+	s.Write(1, "P Q", "correction", `{"target":%q}`, back)
+	s.Write(0, "P", "drug_dose", "%s", strings.Replace(sent, "in-progress", "entered-in-error", 1))
+	expect("once its system takes it off the first chart too", "", "3g")
+}
+
+func TestASplitLeavesAnotherPatientsDoseUnderTheSameID(t *testing.T) {
+	s, ids := sendAgain(t, "completed cefazolin 2g 1h")
+	s.Write(0, "R", "drug_dose", "%s", s.Entries[2].Body)
+	s.Write(1, "P R", "split", `{"into":"R","records":[%q]}`, s.Write(1, "P", "note", `{}`))
+	s.Write(1, "P Q", "split", `{"into":"Q","records":[%q]}`, ids[0])
+	equal(t, "what the third was given", amountsGiven(patient(t, s, "R")), "2g")
+}
+
+func TestAnInfusionsStartThatComesAfterItsEndDoesNotStartItAgain(t *testing.T) {
+	for _, when := range []string{"", `,"effectivePeriod":{"start":"2026-03-01T02:02:00Z"}`} {
+		s := clinictest.New()
+		s.Write(0, "P", "register", `{"admit":true}`)
+		order := s.Write(0, "P", "drug_order", `{"drug":"noradrenaline","rate":"5 ml/h"}`)
+		for i, status := range []string{"completed", "in-progress"} {
+			s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","order":%q,"status":%q,"meta":{"versionId":"%d"}%s}`, order, status, 2-i, when)
+		}
+		equal(t, "since when it runs", patient(t, s, "P").Orders[0].RunningSince, 0)
+	}
 }

@@ -20,3 +20,30 @@ func TestAFHIROrderThatIsSentAgainAsStoppedIsNotDue(t *testing.T) {
 		t.Error("it is still due, with no alert")
 	}
 }
+
+func TestAnOlderVersionOfAFHIROrderThatComesLateChangesNothing(t *testing.T) {
+	const request = `{"resourceType":"MedicationRequest","id":"rx1","status":%q,"drug":"enoxaparin","dose":%q,"every_h":24,"meta":{"versionId":%q}}`
+	for status, want := range map[string][]string{"active": {"20 mg"}, "stopped": nil} {
+		s := clinictest.New()
+		s.Write(0, "P", "register", `{"admit":true}`)
+		s.Write(0, "P", "drug_order", request, status, "20 mg", "2")
+		s.Write(0, "P", "drug_order", request, "active", "80 mg", "1")
+		var open []string
+		for _, o := range patient(t, s, "P").Orders {
+			if o.Open() {
+				open = append(open, o.Dose)
+			}
+		}
+		equal(t, "the open orders", open, want)
+	}
+}
+
+func TestALaterFHIROrderWhoseVersionsBeginAgainIsOpen(t *testing.T) {
+	const request = `{"resourceType":"MedicationRequest","id":"rx1","status":%q,"drug":"enoxaparin","every_h":24,`
+	for _, marks := range []string{`"meta":{"versionId":%q,"lastUpdated":%q}}`, `"meta":{"versionId":%q},"authoredOn":%q}`} {
+		s := clinictest.New()
+		s.Write(0, "P", "drug_order", request+marks, "stopped", "2", "2026-02-27T10:00:00Z")
+		s.Write(0, "P", "drug_order", request+marks, "active", "1", "2026-03-01T02:00:00Z")
+		equal(t, "whether it is open", patient(t, s, "P").Orders[1].Open(), true)
+	}
+}

@@ -66,6 +66,7 @@ func (s *Story) Write(phone event.PhoneID, keys, kind, body string, args ...any)
 		Position: event.Position{Term: s.term, Seq: s.seq},
 		Stamped:  s.Now.Unix(),
 	}
+	e.Fields = e.Fields.WithCircumstances(event.Write{Kind: kind}.Circumstances())
 	for key := range strings.FieldsSeq(keys) {
 		e.Entities = append(e.Entities, Entity(key))
 		e.Counts = append(e.Counts, s.count(Entity(key))+1)

@@ -1,6 +1,8 @@
 package drugs
 
 import (
+	"cmp"
+
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic/record"
@@ -43,6 +45,7 @@ func ReadDose(r *record.Record) Dose {
 
 // At is a record's time of care as the chart counts it. That of a dose or an order may not be the one that it states.
 func At(r *record.Record) int64 {
+	r = cmp.Or(record.Inherited(r, ifTimed), r)
 	switch {
 	case GivenAhead(r):
 		return r.Written()
@@ -50,6 +53,13 @@ func At(r *record.Record) int64 {
 		return r.NoLaterThanStamp(r.At())
 	}
 	return r.At()
+}
+
+func ifTimed(r *record.Record) *record.Record {
+	if r.Untimed() {
+		return nil
+	}
+	return r
 }
 
 // Given reports whether a dose was given, as it was unless it says otherwise.

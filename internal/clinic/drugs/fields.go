@@ -16,10 +16,12 @@ import (
 // Each function here reads one fact of an order or a dose, from Lifeboat's own field or else from where FHIR R4 keeps it.
 
 // DrugOf gives the drug that an order or a dose names.
-func DrugOf(r *record.Record) string { return r.Drug() }
+func DrugOf(r *record.Record) string { return record.Inherited(r, (*record.Record).Drug) }
 
 // OrderOf gives the order that a dose names, or zero.
-func OrderOf(r *record.Record) event.ID {
+func OrderOf(r *record.Record) event.ID { return record.Inherited(r, ownOrder) }
+
+func ownOrder(r *record.Record) event.ID {
 	if id := r.Ref("order"); id != (event.ID{}) {
 		return id
 	}
@@ -29,7 +31,9 @@ func OrderOf(r *record.Record) event.ID {
 }
 
 // AmountOf gives how much an order or a dose says to give. An order in several steps has each step's amount.
-func AmountOf(r *record.Record) string {
+func AmountOf(r *record.Record) string { return record.Inherited(r, ownAmount) }
+
+func ownAmount(r *record.Record) string {
 	if dose := r.Quantity("dose"); dose != "" {
 		return dose
 	}
@@ -40,7 +44,9 @@ func AmountOf(r *record.Record) string {
 }
 
 // RateOf gives how fast an order or a dose says to infuse its drug.
-func RateOf(r *record.Record) string {
+func RateOf(r *record.Record) string { return record.Inherited(r, ownRate) }
+
+func ownRate(r *record.Record) string {
 	if rate := r.Quantity("rate"); rate != "" {
 		return rate
 	}
@@ -57,7 +63,9 @@ func RateOf(r *record.Record) string {
 }
 
 // RouteOf gives the route of an order or a dose. An order whose steps differ in that has none.
-func RouteOf(r *record.Record) string {
+func RouteOf(r *record.Record) string { return record.Inherited(r, ownRoute) }
+
+func ownRoute(r *record.Record) string {
 	if route := r.Field("route"); route != "" {
 		return route
 	}

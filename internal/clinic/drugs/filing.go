@@ -17,7 +17,7 @@ func (l *List) fileDoses() {
 	similar := map[*name][]*order{}
 	for _, d := range l.doses {
 		filing := filed[d.ID]
-		for _, r := range slices.Backward(d.replaced) {
+		for _, r := range slices.Backward(d.record.Replaced) {
 			filing = cmp.Or(filing, filed[r.ID])
 		}
 		if filing != nil && !d.named {

@@ -71,7 +71,7 @@ type dose struct {
 	order  *order // nil if it has none on this chart
 	named  bool   // staff have said which order it is under, or that it is under none
 
-	replaced record.History // its earlier versions, if FHIR has sent it again
+	sortsAs *record.Record // its record or, for a version that came late, the newer one that it goes before
 }
 
 // An allergy is an Allergy with its record.
@@ -165,7 +165,7 @@ func (l *List) endOrders() {
 }
 
 func newDose(r *record.Record) *dose {
-	d := &dose{record: r}
+	d := &dose{record: r, sortsAs: r}
 	r.Closely(func() {
 		d.Dose = ReadDose(r)
 		d.named = d.Order != event.ID{} || r.Field("order") == NoOrder
@@ -179,11 +179,12 @@ func (l *List) readDoses() {
 			l.doses = append(l.doses, newDose(r))
 		}
 	}
-	l.readVersions()
 	slices.SortFunc(l.doses, byGiving)
 }
 
-func byGiving(a, b *dose) int { return cmp.Or(cmp.Compare(a.At, b.At), byWriting(a.record, b.record)) }
+func byGiving(a, b *dose) int {
+	return cmp.Or(cmp.Compare(a.At, b.At), byWriting(a.sortsAs, b.sortsAs))
+}
 
 // asOrdered gives the dose with whatever it leaves out taken from its order.
 func (d *dose) asOrdered() Dose {

@@ -1,11 +1,9 @@
 package drugs
 
 import (
-	"cmp"
 	"slices"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -19,6 +17,11 @@ func (l *List) replaceVersions() {
 			continue
 		}
 		if earlier := latest[resource]; earlier != nil {
+			orderedAnew := !o.record.Untimed() && o.record.At() > earlier.record.At()
+			if o.record.OlderThan(earlier.record) && !orderedAnew { // it came late
+				o.Stopped, o.stop, o.stoppedAt = true, earlier.record, earlier.record.Written()
+				continue
+			}
 			earlier.Stopped, earlier.stop, earlier.stoppedAt = true, o.record, o.record.Written()
 			o.lastVersion = earlier.record
 		}
@@ -36,37 +39,21 @@ func (l *List) Versions() (pairs []record.History) {
 	return pairs
 }
 
-// readVersions gives each FHIR dose the versions that it replaced, and takes from them whatever it leaves out.
-func (l *List) readVersions() {
-	replaced := map[*record.Record]record.History{}
-	for _, versions := range l.chart.History.DoseVersions() {
-		replaced[versions.Last()] = versions[:len(versions)-1]
-	}
-	for _, d := range l.doses {
-		d.replaced = replaced[d.record]
-		untimed := d.record.Untimed()
-		for _, r := range slices.Backward(d.replaced) {
-			old := ReadDose(r)
-			d.Drug, d.Dose.Dose, d.Route = cmp.Or(d.Drug, old.Drug), cmp.Or(d.Dose.Dose, old.Dose), cmp.Or(d.Route, old.Route)
-			d.Rate, d.Order = cmp.Or(d.Rate, old.Rate), cmp.Or(d.Order, old.Order)
-			d.named = d.named || d.Order != event.ID{}
-			if untimed && !r.Untimed() {
-				d.At, untimed = old.At, false
-			}
-		}
-	}
-}
-
 // withReplaced gives an infusion's doses with the versions that they replaced, since each was a step of it.
 func withReplaced(doses []*dose) (steps []*dose) {
 	for _, d := range doses {
-		for _, r := range d.replaced {
-			if old := newDose(r); d.Given && !r.NotDone() {
+		own := []*dose{d}
+		for _, r := range slices.Backward(d.record.Replaced) {
+			if old, next := newDose(r), own[len(own)-1]; d.Given && !r.NotDone() {
 				old.name, old.order, old.Order, old.named = d.name, d.order, d.Order, d.named
-				steps = append(steps, old)
+				if r.OlderThan(next.record) && byGiving(old, next) > 0 {
+					old.At, old.sortsAs = next.At, next.sortsAs
+				}
+				own = append(own, old)
 			}
 		}
-		steps = append(steps, d)
+		slices.Reverse(own)
+		steps = append(steps, own...)
 	}
 	slices.SortStableFunc(steps, byGiving)
 	return steps
@@ -87,6 +74,8 @@ func (l *List) raiseSharedIDs(in *record.Inbox) {
 		switch later := latest[id]; {
 		case id == "":
 			continue
+		case later != nil && r.NotDone() && !later.NotDone() && later.OlderThan(r):
+			in.Raise(record.AlertDose, phrase.Say("alert.retracted"), record.History{later, r}, l.chart.Describe)
 		case later == nil || r.NotDone():
 		case later.NotDone():
 			in.Raise(record.AlertDose, phrase.Say("alert.retracted"), record.History{r, later}, l.chart.Describe)

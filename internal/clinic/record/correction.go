@@ -4,20 +4,25 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Strike marks the records that are Struck.
+// Strike marks the records that are Struck, and gives each the versions that it Replaced.
 func (h History) Strike() {
-	struck := h.Struck()
+	struck, replaced := h.struck()
 	for _, r := range h {
-		r.Struck = struck[r.ID]
+		r.Struck, r.Replaced = struck[r.ID], replaced[r]
 	}
 }
 
 // Struck gives the records that no longer count: those that were corrected, sent again, or taken in twice.
 func (h History) Struck() map[event.ID]bool {
-	struck := h.corrected()
-	h.markResent(struck)
-	h.markRepeats(struck)
+	struck, _ := h.struck()
 	return struck
+}
+
+func (h History) struck() (struck map[event.ID]bool, replaced map[*Record]History) {
+	struck = h.corrected()
+	replaced = h.markResent(struck)
+	h.markRepeats(struck)
+	return struck, replaced
 }
 
 // corrected gives the targets of a chart's corrections that are not themselves struck. A correction may come before its

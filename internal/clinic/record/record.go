@@ -49,6 +49,7 @@ type Record struct {
 	Zone       *time.Location `json:"-"`          // of the times in its line; nil is UTC
 	WrongClock bool           `json:"-"`          // its author's clock was plainly wrong
 	First      bool           `json:"-" cbor:"-"` // of its chain
+	Replaced   History        `json:"-" cbor:"-"` // the earlier versions of a FHIR dose, oldest first, less any that staff corrected
 	copied     bool           // its phone's other boots may have been on another device
 	unlinked   bool           // an import has lost what its boot followed
 	unheard    []event.Term   // those that its server had not heard of, if its own Seen cannot say

@@ -2,7 +2,10 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"sort"
+	"strconv"
 	"strings"
 
 	"lifeboat/internal/model/event"
@@ -27,40 +30,101 @@ func (r *Record) AdministrationID() string {
 	return r.Field("id")
 }
 
-// DoseVersions gives the versions of each FHIR dose that has an id, in order. The last stands for them all.
+// OlderThan reports whether FHIR's own marks put a version of a resource before another, whichever came first.
+// A versionId need not be a number, and marks that disagree say nothing.
+func (r *Record) OlderThan(other *Record) bool {
+	byNumber := compareMarks(r, other, (*Record).versionNumber)
+	byTime := compareMarks(r, other, func(r *Record) (int64, bool) { return r.Moment("meta.lastUpdated") })
+	return byNumber+byTime < 0
+}
+
+func compareMarks(a, b *Record, mark func(*Record) (int64, bool)) int {
+	ofA, hasA := mark(a)
+	if ofB, hasB := mark(b); hasA && hasB {
+		return cmp.Compare(ofA, ofB)
+	}
+	return 0
+}
+
+func (r *Record) versionNumber() (int64, bool) {
+	n, err := strconv.ParseInt(r.Field("meta.versionId"), 10, 64)
+	return n, err == nil
+}
+
+// Inherited reads a record or, if it leaves that out, the newest of the versions that it Replaced which does not.
+func Inherited[T comparable](r *Record, read func(*Record) T) T {
+	var none T
+	value := read(r)
+	for i := len(r.Replaced) - 1; i >= 0 && value == none; i-- {
+		value = read(r.Replaced[i])
+	}
+	return value
+}
+
+// DoseVersions gives the versions of each FHIR dose that has an id, oldest first. The last stands for them all, so
+// correcting that one withdraws the dose.
 func (h History) DoseVersions() []History { return h.doseVersions(h.corrected()) }
 
 func (h History) doseVersions(corrected map[event.ID]bool) (doses []History) {
+	// Up to 0.7.0 each version was shown as a dose, and staff corrected one of two to leave the other.
+	withdrawn := map[event.ID]bool{}
+	for _, r := range h {
+		if r.Kind == KindCorrection && !corrected[r.ID] && r.Entry.Fields.WrittenWhile(event.VersionsJoined) {
+			withdrawn[r.Subject()] = true
+		}
+	}
 	underID := map[string][]int{}
 	for _, r := range h {
 		id := r.AdministrationID()
-		if id == "" || corrected[r.ID] {
+		if id == "" || corrected[r.ID] && (!withdrawn[r.ID] || r.NotDone()) { // correcting a withdrawal undoes it
 			continue
 		}
-		ofDrug := slices.DeleteFunc(slices.Clone(Tail(underID[id], LeastReach)), func(i int) bool { return !r.keepsDrugOf(doses[i][0]) })
+		ofDrug := slices.DeleteFunc(slices.Clone(Tail(underID[id], LeastReach)), func(i int) bool {
+			oldest := doses[i][0]
+			return !r.keepsDrugOf(oldest) && (!r.OlderThan(oldest) || !oldest.keepsDrugOf(r))
+		})
 		found := slices.IndexFunc(ofDrug, func(i int) bool { return r.hasTimeOf(doses[i][0]) || r.hasTimeOf(doses[i].Last()) })
-		if last := len(ofDrug) - 1; found < 0 && last >= 0 {
-			withdrawsTheOnly := last == 0 && r.EnteredInError() && r.Untimed()
-			if withdrawsTheOnly || r.ends(doses[ofDrug[last]].Last()) {
-				found = last
-			}
+		if last := len(ofDrug) - 1; found < 0 && last >= 0 && r.isStepOf(doses[ofDrug[last]], last == 0) {
+			found = last
 		}
 		if found < 0 {
 			underID[id], doses = append(underID[id], len(doses)), append(doses, History{r})
 		} else {
-			doses[ofDrug[found]] = append(doses[ofDrug[found]], r)
+			versions := doses[ofDrug[found]]
+			doses[ofDrug[found]] = slices.Insert(versions, r.placeAmong(versions), r)
 		}
 	}
 	return doses
 }
 
-// markResent marks each version of a FHIR dose but the last.
-func (h History) markResent(struck map[event.ID]bool) {
+// placeAmong puts a version after those that came before it, unless they are newer.
+func (r *Record) placeAmong(versions History) int {
+	return sort.Search(len(versions), func(i int) bool { return r.OlderThan(versions[i]) })
+}
+
+// isStepOf reports whether a record goes on from the version before its place, or the one after goes on from it.
+// A withdrawal that gives no time does so if there is only one dose that it can mean.
+func (r *Record) isStepOf(versions History, only bool) bool {
+	goesOn := func(later, earlier *Record) bool {
+		return later.hasTimeOf(earlier) || later.ends(earlier) || only && later.EnteredInError() && later.Untimed()
+	}
+	at := r.placeAmong(versions)
+	vacant := at == 0 || versions[at-1].OlderThan(r) // or else the numbers have begun again, for another dose
+	return at > 0 && goesOn(r, versions[at-1]) || at < len(versions) && vacant && goesOn(versions[at], r)
+}
+
+// markResent marks each version of a FHIR dose but the last. It gives those that each last one Replaced.
+func (h History) markResent(struck map[event.ID]bool) map[*Record]History {
+	replaced := map[*Record]History{}
 	for _, versions := range h.doseVersions(struck) {
 		for _, r := range versions[:len(versions)-1] {
+			if last := versions.Last(); !struck[r.ID] {
+				replaced[last] = append(replaced[last], r)
+			}
 			struck[r.ID] = true
 		}
 	}
+	return replaced
 }
 
 // keepsDrugOf reports whether a dose names the drug or the order of an earlier one, and no other. A withdrawal need name neither.

@@ -52,15 +52,20 @@ func (h History) Moves() map[event.ID]string {
 	return ByLastSplit(h, func(_ *Record, into string) string { return into })
 }
 
-// ByLastSplit gives, for each record that was moved, something of the last split to name it.
+// ByLastSplit gives, for each record that was moved, something of the last split to name it, or another version of it.
 func ByLastSplit[T any](h History, of func(split *Record, into string) T) map[event.ID]T {
 	moved := map[event.ID]T{}
-	for _, split := range h.Of(KindSplit) {
+	splits := h.Of(KindSplit)
+	if len(splits) == 0 {
+		return moved
+	}
+	doses := h.resentDoses()
+	for _, split := range splits {
 		from, into := split.Merged()
 		if from == into {
 			continue
 		}
-		for _, id := range split.MovedRecords() {
+		for _, id := range doses.move(split.MovedRecords(), into) {
 			moved[id] = of(split, into)
 		}
 	}

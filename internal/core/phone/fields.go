@@ -17,7 +17,7 @@ func (p *Phone) fieldsOf(w event.Write, now clock.Now) event.Fields {
 	}
 	// Every reader knows that an author has seen the earlier writes of its own boot.
 	w.Basis.Unstamped = slices.DeleteFunc(slices.Clone(w.Basis.Unstamped), func(id event.ID) bool { return id.OfBoot() == p.outbox.next.OfBoot() })
-	flags := p.clockDoubts(now) | p.signInFlags(w.Body)
+	flags := w.Circumstances() | p.clockDoubts(now) | p.signInFlags(w.Body)
 	switch {
 	case !served && p.mesh.InTouch():
 		flags |= event.NoServer | event.InTouch

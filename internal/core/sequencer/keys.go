@@ -23,6 +23,7 @@ func KeyedEvent(key string, w event.Write) event.Event {
 	e.ID.Boot = binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits)
 	e.ID.Counter = max(1, binary.BigEndian.Uint32(writeSum[:])>>1)
 	e.Fields = e.Fields.WithCaller(event.Caller{KeyCheck: binary.BigEndian.Uint64(keySum[8:]) >> (64 - event.BootBits)})
+	e.Fields = e.Fields.WithCircumstances(w.Circumstances()) // after the id, which must be what earlier releases gave
 	return e
 }
 

@@ -18,7 +18,18 @@ const (
 	WithoutPIN
 	// NamesUnstamped says that a record which the event replaces had no stamp. NoServer allows for that without it.
 	NamesUnstamped
+	// VersionsJoined is on each correction from a release after 0.7.0, an outside system's too. Its author was shown a record that had been
+	// sent again as one, so it withdraws the earlier versions as well.
+	VersionsJoined
 )
+
+// Circumstances gives the flags that a write has whoever makes it.
+func (w Write) Circumstances() Circumstances {
+	if PlainName(w.Kind) == "correction" {
+		return VersionsJoined
+	}
+	return 0
+}
 
 // WithCircumstances returns the fields with exactly those flags.
 func (f Fields) WithCircumstances(c Circumstances) Fields {

@@ -39,3 +39,16 @@ func TestAStopThatIsDatedAheadIsItsOrdersEndInFHIR(t *testing.T) {
 	s.Write(1, "P", "drug_order", `{"stop":%q,"at":"2026-03-04T00:00:00Z"}`, order)
 	inFHIR(t, s, "MedicationRequest", "[status,dosageInstruction.0.timing.repeat.boundsPeriod.end]", `[["active","2026-03-04T00:00:00Z"]]`)
 }
+
+func TestADoseIsExportedWithWhatItsLastVersionLeftOut(t *testing.T) {
+	s := clinictest.New()
+	const version = `{"resourceType":"MedicationAdministration","id":"a","drug":"cefazolin",%s}`
+	s.Write(0, "P", "drug_dose", version, `"status":"in-progress","dose":"2 g","effectiveDateTime":"2026-03-01T00:30:00Z"`)
+	s.Write(0, "P", "drug_dose", version, `"status":"completed"`)
+	inFHIR(t, s, "MedicationAdministration", "[status,effectiveDateTime,dosage.dose.value]",
+		`[["entered-in-error","2026-03-01T00:30:00Z",2],["completed","2026-03-01T00:30:00Z",2]]`)
+	rows := strings.Split(strings.TrimSpace(exportOf(t, s, "csv")), "\n")
+	if last := rows[len(rows)-1]; !strings.Contains(last, "cefazolin 2 g") || !strings.Contains(last, "T00:30:00Z") {
+		t.Errorf("the row that stands is %s", last)
+	}
+}

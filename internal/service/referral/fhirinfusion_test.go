@@ -29,3 +29,15 @@ func TestADoseThatFHIRSendsAgainTravelsOnceOrIsRaised(t *testing.T) {
 	r.c.expect("doses in a first file", len(r.c.chart(r.send(r.a, "P", r.c)).Doses), 1)
 	r.b.expect("alerts after a second", r.b.alerts(r.send(r.a, "P", r.b)), []string{"referral"})
 }
+
+func TestAVersionThatHasTravelledIsRaisedOnceItsDoseLeavesTheChart(t *testing.T) {
+	for kind, body := range map[string]string{"correction": `{"target":%q}`, "split": `{"into":"Q","records":[%q]}`} {
+		r, _ := newRegion(t)
+		const version = `{"resourceType":"MedicationAdministration","id":"a","status":%q,"drug":"cefazolin"}`
+		r.write(r.a, "P", "drug_dose", version, "in-progress")
+		r.send(r.a, "P", r.b)
+		r.write(r.a, "P Q", kind, body, r.write(r.a, "P", "drug_dose", version, "completed"))
+		r.c.expect("doses in a first file after a "+kind, len(r.c.chart(r.send(r.a, "P", r.c)).Doses), 0)
+		r.b.expect("alerts after a second", r.b.alerts(r.send(r.a, "P", r.b)), []string{"referral"})
+	}
+}

@@ -59,6 +59,7 @@ func (g *gatherer) addWithdrawals(others []*clinic.Patient) {
 	}
 	for _, other := range others {
 		parting := lastUndoneTie(timeline, other.Keys)
+		addVersions(moved, other.Timeline)
 		for _, r := range other.Timeline {
 			if split, wasHere := moved[r.ID]; wasHere {
 				takenOff(r, split, whyMoved)
@@ -70,6 +71,17 @@ func (g *gatherer) addWithdrawals(others []*clinic.Patient) {
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(moved), event.ID.Compare) { // those that this machine does not hold
 		withdraw(g.id.origin(id), moved[id], whyMoved)
+	}
+}
+
+// addVersions adds the other versions of each FHIR dose that was moved to a chart, since an earlier file may have had any of them.
+func addVersions(moved map[event.ID]event.ID, chart record.History) {
+	for _, versions := range chart.DoseVersions() {
+		if named := slices.IndexFunc(versions, func(r *record.Record) bool { return moved[r.ID] != event.ID{} }); named >= 0 {
+			for _, r := range versions {
+				moved[r.ID] = cmp.Or(moved[r.ID], moved[versions[named].ID])
+			}
+		}
 	}
 }
 
