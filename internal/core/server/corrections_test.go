@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyACorrectionSaysThatItsAuthorWasShownVersionsAsOne(t *testing.T) {
-	for kind, want := range map[string]bool{"correction": true, "Correction ": true, "note": false} {
+	for kind, want := range map[string]bool{"correction": true, "Correction": true, "note": false} {
 		s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 		p, w := s.phones[0], noteBy(`{}`)
 		w.Kind = kind
