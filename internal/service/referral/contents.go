@@ -36,6 +36,8 @@ type Letter struct {
 type Cover struct {
 	// Person names the patient's first registration, at whichever site. If the sender had merged two people, the file is of this one.
 	Person string `json:"referred_person,omitempty"`
+	// Opening names the record that began their chart, if that said nothing of who they are, and Person only filled in their details.
+	Opening string `json:"referred_opening,omitempty"`
 	// Unregistered names the registrations that were struck off their chart, at any site.
 	Unregistered []string `json:"unregistered,omitempty"`
 	// Others names those of the people whom a split or an undone merge has told them from.

@@ -30,7 +30,7 @@ func (w *writer) arrive(ward string) {
 		}
 		body["admit"], body[fieldPerson] = true, w.Cover.Person
 		if len(w.here.records) == 0 {
-			body[record.FieldFirst] = true
+			body[record.FieldFirst], body[fieldOpening] = true, w.Cover.Opening
 		}
 		if !inCare {
 			body["stay"], body["ward"] = stays.New, ward

@@ -179,6 +179,7 @@ func (g *gatherer) addArrival() {
 func (g *gatherer) addPerson(relatives []*clinic.Patient) {
 	l := g.id.likeness(g.patient, relatives)
 	g.Cover.Person, g.Cover.Unregistered, g.Cover.Others = l.self, l.unregistered, record.Tail(l.others, mostWristbands)
+	g.Cover.Opening = l.opening
 	if l.candidates > 1 {
 		g.Cover.Person = "" // a guess is not passed on as sure
 	}

@@ -26,3 +26,12 @@ func TestAWristbandThatAnotherPhoneUsedMeanwhileIsNotShared(t *testing.T) {
 	r.write(r.b, "P", "register", `{"alias":"Unknown man","admit":true,"ward":"B"}`)
 	knownbug.Expect(t, "N716", r.b.carryOut(intake, 1).Patient != "P", "the two patients have one chart, with an alert")
 }
+
+// Nor can it tell this from a wrong merge of two relatives, as in TestAFileMergesNoChartsWithUnlikeNames.
+func TestAPatientWhoWasRegisteredAgainUnderAnotherSpellingComesBackToTheirChart(t *testing.T) {
+	r, _ := newRegion(t)
+	r.send(r.a, "P", r.b)
+	r.write(r.b, "Q", "register", `{"name":"Oumer","admit":true}`)
+	r.write(r.b, "P Q", "merge", `{"into":"Q"}`)
+	knownbug.Expect(t, "N1084", r.send(r.b, "Q", r.a) == "P", "they have a second chart, with an alert")
+}

@@ -158,3 +158,75 @@ func TestAnEarlierReleasesWithdrawalGivesNoReasonAndIsACorrection(t *testing.T) 
 	file.Cover.Person, file.Cover.Unregistered, file.History[0].Body = "", nil, []byte("{}")
 	r.b.expect("the chart", r.b.admit(file).Patient, "P")
 }
+
+func TestAPatientWhoTravelledWithNoDetailsKeepsOneChartWhateverEachSiteCallsThem(t *testing.T) {
+	for _, first := range [][2]string{{"triage", `{"category":"red"}`}, {"register", `{"admit":true}`}} {
+		r, _ := newRegion(t)
+		r.write(r.a, "T", first[0], "%s", first[1])
+		r.send(r.a, "T", r.b)
+		r.write(r.a, "T", "register", `{"name":"Mohammed Said"}`)
+		r.write(r.b, "T", "register", `{"name":"Muhammad Said"}`)
+		back := r.file(r.b, "T")
+		r.b.expect(first[0], []string{r.send(r.b, "T", r.c), r.send(r.a, "T", r.c), r.send(r.a, "T", r.b), r.a.admit(back).Patient}, "[T T T T]")
+	}
+}
+
+func TestAnUnnamedPatientWhoseAgeIsStruckAndRetypedKeepsOneChart(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "T", "register", `{"admit":true}`)
+	slip := r.write(r.a, "T", "register", `{"age":"30"}`)
+	r.send(r.a, "T", r.b)
+	r.write(r.a, "T", "correction", `{"target":%q}`, slip)
+	r.write(r.a, "T", "register", `{"age":"50"}`)
+	back := r.file(r.b, "T")
+	r.b.expect("the charts", []string{r.send(r.a, "T", r.b), r.a.admit(back).Patient}, "[T T]")
+}
+
+func TestAnArrivalWithNoDetailsDoesNotMakeTheNextWearerTheSamePerson(t *testing.T) {
+	for _, slip := range []string{"struck", "split", "merged", "arrived"} {
+		r, _ := newRegion(t)
+		r.write(r.a, "T", "register", `{"admit":true}`)
+		r.send(r.a, "T", r.b)
+		r.write(r.b, "T", "register", `{"name":"Karim"}`)
+		key, jon := "T", `{"name":"Jon"}`
+		switch slip {
+		case "struck":
+			r.write(r.a, "T", "correction", `{"target":%q}`, r.write(r.a, "T", "register", `{"name":"Karim"}`))
+		case "split":
+			r.write(r.a, "T Q", "split", `{"into":"Q","records":[%q]}`, r.write(r.a, "T", "register", `{"name":"Karim"}`))
+		case "merged":
+			key = "Q"
+			r.write(r.a, "T Q", "merge", `{"into":"Q"}`)
+		default:
+			jon = `{"name":"Jon","admit":true}`
+		}
+		r.write(r.a, key, "register", "%s", jon)
+		r.b.expect(slip+": Jon goes on Karim's chart", r.send(r.a, key, r.b) == "T", false)
+	}
+}
+
+// sendAsEarlierRelease sends a file that names no person, as those of 0.7.0 do not.
+func (r *region) sendAsEarlierRelease(key string) string {
+	file := r.file(r.a, key)
+	file.Cover.Person, file.Cover.Opening = "", ""
+	return r.b.admit(file).Patient
+}
+
+func TestAnEarlierReleasesSecondFileFindsAPatientWithTwoStaysWhomTheReceiverHasRenamed(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "P", "discharge", `{"outcome":"home"}`)
+	r.write(r.a, "P", "register", `{"name":"Omar","admit":true,"stay":"new"}`)
+	r.sendAsEarlierRelease("P")
+	r.write(r.b, "P", "register", `{"name":"Oumer"}`)
+	r.b.expect("the chart", r.sendAsEarlierRelease("P"), "P")
+}
+
+func TestAnEarlierReleasesSecondFileFindsAnUnregisteredPatientWhoseFirstRecordWasCorrected(t *testing.T) {
+	r, _ := newRegion(t)
+	slip := r.write(r.a, "T", "triage", `{"category":"green"}`)
+	r.write(r.a, "T", "allergy", `{"substance":"latex"}`)
+	r.sendAsEarlierRelease("T")
+	r.write(r.a, "T", "correction", `{"target":%q}`, slip)
+	r.write(r.a, "T", "triage", `{"category":"red"}`)
+	r.b.expect("the chart", r.sendAsEarlierRelease("T"), "T")
+}

@@ -2,6 +2,7 @@ package referral
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -26,17 +27,20 @@ const (
 type likeness struct {
 	identity.Identity
 	self          string          // the registration of the person whom it is for
+	opening       string          // as in Cover
 	registrations []string        // all that it knows of, from merged wristbands and other sites too
 	unregistered  []string        // those that a site has struck
 	others        []string        // those of the people whom a site has told this one from
 	moved         map[string]bool // the records that a file has withdrawn as another person's
 	stands        map[string]bool // whether each record that it knows of does
 	// A file of 0.7.0 or earlier names no person, so whatever began its stay stands for them. It may be any of so many arrivals.
+	earlier    bool
 	candidates int
 
 	// These are a chart's alone.
-	described []string // the persons whose details were written on it
-	settled   []string // those who were taken in apart from it, and whom staff then merged with it
+	first     identity.Identity // whom it was first said to be of
+	described []string          // the persons whose details were written on it
+	settled   []string          // those who were taken in apart from it, and whom staff then merged with it
 }
 
 // compare weighs a file against a chart.
@@ -56,10 +60,12 @@ func compare(file, chart likeness) verdict {
 	case slices.Contains(chart.settled, file.self) && !chart.struck(file.self):
 		return joined
 	case guessed && toldApart(file, chart):
-		return joinedIf(identity.Retyped(file.Identity, chart.Identity))
+		return joinedIf(identity.Retyped(file.Identity, chart.Identity) || file.self == chart.self && identity.Retyped(file.Identity, chart.first))
 	case file.denies(chart.self) || slices.ContainsFunc(chart.described, file.denies) || chart.denies(file.self):
 		return disputed
 	case slices.Contains(chart.described, file.self) && !file.struck(file.self):
+		return joined
+	case describedLater(file, chart):
 		return joined
 	case toldApart(file, chart):
 		return disputed
@@ -68,13 +74,31 @@ func compare(file, chart likeness) verdict {
 	case file.replaces(chart) || chart.replaces(file):
 		return joinedIf(identity.Retyped(file.Identity, chart.Identity))
 	}
-	shared := func(name string) bool { return file.stands[name] && chart.stands[name] }
-	return joinedIf(slices.ContainsFunc(slices.Concat(file.registrations, chart.registrations), shared))
+	return joinedIf(shareAny(file, chart, slices.Concat(file.registrations, chart.registrations)))
 }
 
 // toldApart reports whether two have unlike names, or either has a registration that the other knows to be somebody else's.
 func toldApart(a, b likeness) bool {
-	return identity.UnlikeNames(a.Name, b.Name) || slices.ContainsFunc(a.registrations, b.denies) || slices.ContainsFunc(b.registrations, a.denies)
+	return identity.UnlikeNames(a.Name, b.Name) || denied(a, b)
+}
+
+func denied(a, b likeness) bool {
+	return slices.ContainsFunc(a.registrations, b.denies) || slices.ContainsFunc(b.registrations, a.denies)
+}
+
+// describedLater reports whether both began with one record that described nobody. Whatever each site has filled in since
+// is then a change of details. A file of 0.7.0 does not say, but one that describes nobody may share other care.
+func describedLater(file, chart likeness) bool {
+	nobody := identity.Identity{}
+	if file.earlier && file.Identity == nobody && chart.first == nobody && len(file.registrations) == 1 && len(chart.unregistered) == 0 {
+		return shareAny(file, chart, slices.Collect(maps.Keys(file.stands))) && !denied(file, chart)
+	}
+	return file.opening != "" && file.opening == chart.opening && !denied(file, chart)
+}
+
+// shareAny reports whether one of some records stands in both.
+func shareAny(a, b likeness, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return a.stands[name] && b.stands[name] })
 }
 
 func (l *likeness) denies(name string) bool { return l.moved[name] || slices.Contains(l.others, name) }
@@ -108,7 +132,7 @@ func (l *likeness) replaces(other likeness) bool {
 
 // likeness reads a file.
 func (c Contents) likeness() likeness {
-	l := likeness{self: cmp.Or(c.Cover.Person, record.Original(c.Arrival.Origin)), stands: map[string]bool{}}
+	l := likeness{self: cmp.Or(c.Cover.Person, record.Original(c.Arrival.Origin)), opening: c.Cover.Opening, earlier: c.Cover.Person == "", stands: map[string]bool{}}
 	l.Update(c.Arrival.draft())
 	l.add(l.self, record.KindRegister, true)
 	l.unregister(c.Cover.Unregistered...)
@@ -130,6 +154,9 @@ func (c Contents) likeness() likeness {
 // fieldPerson is where a file's cover, and each registration that it writes, keep its Person.
 const fieldPerson = "referred_person"
 
+// fieldOpening is where the arrival that begins a chart keeps its file's Opening.
+const fieldOpening = "referred_opening"
+
 // person is original, but gives a file's Person for its cover and its registrations.
 func (s siteID) person(r *record.Record) string {
 	return cmp.Or(cmp.Or(r.Referred(), r).Field(fieldPerson), s.original(r))
@@ -139,7 +166,8 @@ func (s siteID) person(r *record.Record) string {
 func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likeness {
 	l, first := likeness{Identity: p.Identity, stands: map[string]bool{}, moved: map[string]bool{}}, opener(p)
 	if first != nil {
-		l.self = s.person(first)
+		l.self, l.opening = s.person(first), s.opening(p.Timeline, first)
+		l.first.Update(first)
 		l.add(l.self, record.KindRegister, true)
 	}
 	for _, r := range p.Timeline {
@@ -171,6 +199,26 @@ func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likenes
 		s.addRelative(&l, other)
 	}
 	return l
+}
+
+// opening gives a chart's Opening. It has none once the wristband may have changed hands: a name has been struck, records have been
+// split off, or a second patient has arrived before the details were filled in.
+func (s siteID) opening(timeline record.History, details *record.Record) string {
+	lostName := func(r *record.Record) bool {
+		return r.Kind == record.KindRegister && r.Struck && r.Field("name", "alias") != ""
+	}
+	switch {
+	case slices.ContainsFunc(timeline, lostName) || len(timeline.Of(record.KindSplit)) > 0 || details.Kind != record.KindRegister:
+		return ""
+	case details.Admits():
+		return details.Field(fieldOpening)
+	}
+	before := slices.DeleteFunc(slices.Clone(timeline[:slices.Index(timeline, details)]), func(r *record.Record) bool { return r.Band() != details.Band() })
+	first := firstOfCare(before)
+	if first == nil || first.Struck || len(before.Of(record.KindRegister)) > 1 {
+		return ""
+	}
+	return s.person(first)
 }
 
 // addRelative notes whom staff have told a patient from, and the registration that they had on that wristband, if any.
