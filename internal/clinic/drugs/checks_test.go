@@ -101,6 +101,14 @@ func TestAMaximumHoldsHoweverItsDrugIsWritten(t *testing.T) {
 		{"morphine | 100 mg\nmorphine PCA | 1 mg", "morphine", "IV", ""},
 		{"morphine IV | 0.2 mg/kg\nmorphine oral | 100 mg", "morphine", "oral", ""},
 		{"ketamine inj | 500 mg\nketamine | 50 mg IV", "ketamine inj", "IV", "is over"},
+		{"morphine syrup: Morfex | 10 mg\nmorphine oral | 100 mg", "Morfex", "oral", "is over"},
+		{"morphine PCA: pain pump | 2 mg\nmorphine | 100 mg", "Pain pump 2 mg/ml", "IV", "is over"},
+		{"morphine tabs: Morfex | 100 mg\nmorphine | 10 mg", "Morfex", "oral", ""},
+		{"morphine tabs: Morfex | 100 mg\nmorphine | 10 mg", "Morfex", "IV", "is over"},
+		{"morphine tabs | 100 mg\nmorphine syrup | 0.2 mg/kg", "morphine tablets", "oral", ""},
+		{"morphine tabs | 100 mg\nmorphine syrup | 0.2 mg/kg", "morphine", "oral", "weight"},
+		{"morphine tabs | 100 mg\nmorphine | 0.2 mg/kg", "morphine tablets", "oral", "weight"},
+		{"morphine oral: Morfex | 100 mg\nmorphine IM | 10 mg", "Morfex IM", "", "is over"},
 		{"morphine | 100 mg", "morphine PCA", "IV", ""},
 		{"paracetamol | 1 g", "paracetamol suppository", "", ""},
 		{"lidocaine | 200 mg\nadrenaline | 1 mg", "lidocaine with adrenaline", "", ""},
@@ -216,6 +224,19 @@ func TestADoseCountsTowardsADailyMaximumUnlessItHasARowOfItsOwn(t *testing.T) {
 		w.write("drug_dose", `{"drug":"morphine","dose":"30 mg","route":"NG"}`)
 		w.wait(5 * time.Hour)
 		w.warns(want, "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
+	}
+}
+
+func TestADailyMaximumCountsEachDoseThatItsRowMayDescribe(t *testing.T) {
+	for _, c := range []struct{ rows, first, route, second string }{
+		{"paracetamol | 3 g/day\nparacetamol IV | 4 g/day", "paracetamol", "IV", "paracetamol"},
+		{"paracetamol syrup | 3 g/day\nparacetamol tabs | 4 g/day", "paracetamol tabs", "oral", "paracetamol syrup"},
+	} {
+		w := newWard(t)
+		w.table = c.rows
+		w.write("drug_dose", `{"drug":%q,"dose":"4 g","route":%q}`, c.first, c.route)
+		w.wait(5 * time.Hour)
+		w.warns("5000 mg in 24 hours", "drug_dose", `{"drug":%q,"dose":"1 g","route":"oral"}`, c.second)
 	}
 }
 

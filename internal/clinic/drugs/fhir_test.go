@@ -5,15 +5,23 @@ import "testing"
 func TestAFHIROrdersWordsAreNeverDropped(t *testing.T) {
 	const start, rate = `"timing":{"event":["2026-03-01T02:00:00Z"]}`, `"doseAndRate":[{"rateQuantity":{"value":200,"unit":"ml/h"}}]`
 	for dosage, want := range map[string]string{
-		`"text":"1 g every 12 hours for 5 days",` + start:           "unknown",
-		`"text":"1-0-1",` + start:                                   "unknown",
-		`"text":"1 g every 12 hours",` + rate:                       "unknown",
-		`"text":"every 4 hours at most","asNeededBoolean":true`:     "unknown",
-		`"patientInstruction":"twice daily"`:                        "unknown",
-		`"timing":{"repeat":{"boundsPeriod":{"end":"2026-03-06"}}}`: "unknown",
-		`"text":"Ceftriaxone 1.5 g IV once",` + start:               "once",
-		`"text":"IV at 200 ml/h",` + rate:                           "infusion",
-		`"text":"1 g as needed","asNeededBoolean":true`:             "as_needed",
+		`"text":"1 g every 12 hours for 5 days",` + start:                    "unknown",
+		`"text":"1-0-1",` + start:                                            "unknown",
+		`"text":"1 g every 12 hours",` + rate:                                "unknown",
+		`"text":"every 4 hours at most","asNeededBoolean":true`:              "unknown",
+		`"patientInstruction":"twice daily"`:                                 "unknown",
+		`"timing":{"repeat":{"boundsPeriod":{"end":"2026-03-06"}}}`:          "unknown",
+		`"text":"Ceftriaxone 1.5 g IV once",` + start:                        "once",
+		`"text":"1 g as needed for severe pain","asNeededBoolean":true`:      "as_needed",
+		`"text":"1 g as needed for pain twice daily","asNeededBoolean":true`: "unknown",
+		`"text":"1 g if needed for pain",` + start:                           "unknown",
+		`"text":"1 g IV slowly, over 5 minutes",` + start:                    "once",
+		`"text":"1 g IV over 5 days",` + start:                               "unknown",
+		`"patientInstruction":"Take with food",` + start:                     "once",
+		`"patientInstruction":"Take with meals",` + start:                    "unknown",
+		`"text":"Infuse at 200 ml/h",` + rate:                                "infusion",
+		`"text":"IV at 200 ml/h",` + rate:                                    "infusion",
+		`"text":"1 g as needed","asNeededBoolean":true`:                      "as_needed",
 	} {
 		w := newWard(t)
 		w.write("drug_order", `{"resourceType":"MedicationRequest","medicationCodeableConcept":{"text":"ceftriaxone"},"dosageInstruction":[{%s}]}`, dosage)

@@ -2,6 +2,7 @@ package drugs
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -72,20 +73,28 @@ func (p *Prescription) readDosage(d gjson.Result) bool {
 	return p.addsNothing(record.Text(d.Get("text"))) && p.addsNothing(record.Text(d.Get("patientInstruction")))
 }
 
-// addsNothing reports whether an instruction's words only repeat what has been read. Any others may be a timing, as in
-// "1 g twice daily".
+// What an instruction may say of how and why a drug is given. None of it says when.
+var (
+	howAndWhy = spellings("give take administer inject infuse apply inhale swallow chew dissolve dilute diluted push slow slowly deep whole " +
+		"by via in mouth food water saline mild moderate severe breakthrough pain headache fever nausea vomiting agitation anxiety " +
+		"itching wheeze cough constipation seizure seizures bleeding infection sedation analgesia prophylaxis")
+	overMinutes = regexp.MustCompile(`(?i)\bover \d+(-\d+)? ?min(ute)?s?\b`)
+)
+
+// addsNothing reports whether an instruction's words only repeat what has been read, or say how and why. Any others may be
+// a timing, as in "1 g twice daily".
 func (p *Prescription) addsNothing(text string) bool {
 	if _, unit, plain := words.Amount(text); plain && !strings.ContainsAny(unit, " /") {
 		return true
 	}
 	said := "once stat now single dose"
 	if p.Shape == AsNeeded {
-		said = "as needed required prn " + p.Indication
+		said = "as if when needed required necessary prn " + p.Indication
 	} else if p.Rate != "" {
-		said = "continuous at " + p.Rate
+		said = "continuous continuously run at " + p.Rate
 	}
-	known := spellings("give " + p.Drug + " " + said)
-	all := spellings(text)
+	known := append(spellings(p.Drug+" "+said), howAndWhy...)
+	all := spellings(overMinutes.ReplaceAllString(text, ""))
 	for i, word := range all {
 		inAmount := words.Only(word, words.Digits) && slices.ContainsFunc(all[i+1:min(i+3, len(all))], isUnit) // "1-0-1" is a timing
 		if !inAmount && !isQualifier(word) && !slices.Contains(known, word) {

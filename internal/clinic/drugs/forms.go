@@ -3,6 +3,7 @@ package drugs
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A form is a way in which a drug is made up or given, such as tablets.
@@ -34,7 +35,8 @@ func formOf(word string) (form, bool) {
 
 // A manner is what a dose, or the title of a table's row, says of how its drug is given.
 type manner struct {
-	stated []string // the names of its forms, and the code of its route
+	forms  []string // the names of its forms
+	stated []string // those, and the code of its route
 	routes []string // those that it allows, or none if it allows any
 }
 
@@ -42,15 +44,37 @@ type manner struct {
 func mannerOf(drug, route string) (m manner) {
 	for _, word := range spellings(drug) {
 		if f, found := formOf(word); found {
-			m.stated, m.routes = append(m.stated, f.words[0]), append(m.routes, f.routes...)
+			m.forms, m.routes = append(m.forms, f.words[0]), append(m.routes, f.routes...)
 		}
 	}
+	m.stated = slices.Clone(m.forms)
 	if code, _ := parseRoute(cmp.Or(route, drug)); code != "" {
 		m.stated, m.routes = append(m.stated, code), []string{code}
 	} else if route != "" {
 		m.routes = nil
 	}
 	return m
+}
+
+// mannerGiven reads how a dose is given. A row's other name, as in "paracetamol syrup: Pamol", says what its title does.
+func (t *Table) mannerGiven(drug *name, route string) manner {
+	said, spelt := drug.written, " "+spellingKey(drug.written)+" "
+	for _, other := range t.otherNames {
+		if strings.Contains(spelt, " "+other.key+" ") {
+			said += " " + other.title
+		}
+	}
+	inName, _ := parseRoute(drug.written)
+	return mannerOf(said, cmp.Or(route, inName))
+}
+
+// An otherName is one that a site gave to a row whose title only qualifies a drug.
+type otherName struct{ key, title string }
+
+// ofOtherForm reports whether both name a form, and share none.
+func (m manner) ofOtherForm(other manner) bool {
+	shared := func(form string) bool { return slices.Contains(other.forms, form) }
+	return len(m.forms) > 0 && len(other.forms) > 0 && !slices.ContainsFunc(m.forms, shared)
 }
 
 // An aptness says how well a row describes a dose.

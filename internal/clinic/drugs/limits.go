@@ -43,7 +43,7 @@ func parseLimit(written string) (limit, error) {
 // limitsOf gives the site's maximums for each drug in a name, by a route. If the route is not known, they all hold.
 // A drug with no maximum in its own rows has those of the rows that it is part of, or that are part of it.
 func (t *Table) limitsOf(drug *name, route string) (all []limit) {
-	given := mannerOf(drug.written, route)
+	given := t.mannerGiven(drug, route)
 	if route == "" {
 		route, _ = parseRoute(drug.written)
 	}
@@ -70,21 +70,23 @@ func (t *Table) limitsOf(drug *name, route string) (all []limit) {
 
 // displaces reports whether a limit holds for a dose in place of another of the same drug. So a title chooses among a
 // drug's rows, and never leaves a dose with no maximum. A row that may describe the dose gives way only to one that
-// describes it better and allows more, and not if its maximum names a route.
+// describes it better, and either is of another form or allows more. The last does not hold if its maximum names a route.
 func (l limit) displaces(other limit, given manner) bool {
 	own, others := aptnessOf(l.manner, given), aptnessOf(other.manner, given)
 	if l.daily != other.daily || own <= others {
 		return false
 	}
-	return others == otherManner || other.route == "" && l.perKg == other.perKg && l.most.exceeds(other.most)
+	return others == otherManner || l.manner.ofOtherForm(other.manner) ||
+		other.route == "" && l.perKg == other.perKg && l.most.exceeds(other.most)
 }
 
 // countsTowards reports whether a dose of a drug counts towards one of its daily maximums. It does unless it was given
-// by another route than that maximum's, or only other rows' daily maximums hold for it.
+// by another route than that maximum's, or in a manner that only other rows' daily maximums describe.
 func (t *Table) countsTowards(most limit, d *dose) bool {
 	route := d.asOrdered().Route
 	own := slices.DeleteFunc(t.limitsOf(d.name, route), func(l limit) bool { return !l.daily })
-	inRow := most.row == "" || len(own) == 0 || slices.ContainsFunc(own, func(l limit) bool { return l.row == most.row })
+	described := aptnessOf(most.manner, t.mannerGiven(d.name, route)) != otherManner
+	inRow := described || len(own) == 0 || slices.ContainsFunc(own, func(l limit) bool { return l.row == most.row })
 	return inRow && compareRoutes(most.route, route) != differ
 }
 

@@ -35,10 +35,11 @@ type Table struct {
 	listings map[string][]listing // the same names, by their first words
 	newWords map[string][]string  // of each of a site's drugs, the words that are of no built-in drug
 	// variants has, for a drug such as adrenaline, the site's drugs that have it, such as "adrenaline 1:1000".
-	variants map[string][]string
-	rows     map[string]contents // what the title of each of a site's drugs has in it
-	limits   map[string][]limit
-	classes  []class
+	variants   map[string][]string
+	rows       map[string]contents // what the title of each of a site's drugs has in it
+	limits     map[string][]limit
+	otherNames []otherName
+	classes    []class
 
 	mu   sync.Mutex
 	read map[string]*name // remembered, since a site writes few names very many times
@@ -118,6 +119,11 @@ func (t *Table) addDrug(line string) error {
 			t.Names = append(t.Names, written)
 		case known != key:
 			return fmt.Errorf("“%s” is already the name of another drug", written)
+		}
+	}
+	for _, written := range others {
+		if qualified && spellingKey(written) != key {
+			t.otherNames = append(t.otherNames, otherName{spellingKey(written), title})
 		}
 	}
 	for _, column := range columns[1:] {
