@@ -19,4 +19,7 @@ puts those on the roster. If the ignorant file comes first, the later one flags 
 **Cost.** Three fields on an export's first line, and one on the roster. A record that is held here, and has since been accepted at its old site, must be accepted here too. One that was rejected only there is held here afresh.
 A file names 100 ranges of each kind at most. Files of earlier releases name none.
 
-**Left.** A new site is not told which of the old one's phones were revoked, so it takes such a phone's writes that no earlier file named.
+**A second fix.** A new site was not told which of the old one's phones were revoked, and took a stolen phone's outbox. A file now names them. If another file has not heard, that phone's unstamped writes are held,
+and those with stamps that its revokers did not know are flagged. In the other order both are flagged. The tests are in `api/import_revoked_test.go`.
+
+The first draft believed every file's list. But a stolen server can revoke the whole day shift, whose later records would all have been flagged. So the list goes by the files that know of the most revocations of servers.

@@ -10,6 +10,8 @@ type Omitted struct {
 	roster.KeptOut
 	// Lacked is the writes that await review, and those that are known of and have no stamp.
 	Lacked stretch.Ranges
+	// FormerLacked is the same as each import gave it.
+	FormerLacked []roster.LockedWrites
 	// NextTerm is a number above that of every term.
 	NextTerm uint32
 }
@@ -18,5 +20,5 @@ type Omitted struct {
 func (h *History) Omitted(keptOut roster.KeptOut) Omitted {
 	unsent := h.Unsent()
 	lacked := keptOut.Held.Union(unsent.Awaited).Union(unsent.Lost).Union(unsent.WrittenOff)
-	return Omitted{KeptOut: keptOut, Lacked: lacked, NextTerm: h.Roster.Highest().Number() + 1}
+	return Omitted{KeptOut: keptOut, Lacked: lacked, FormerLacked: h.Roster.LockedWrites(), NextTerm: h.Roster.Highest().Number() + 1}
 }

@@ -27,8 +27,11 @@ func (q *Queue) KeptOut(more ...event.ID) roster.KeptOut {
 		}
 	}
 	former := r.FormerKeptOut()
-	former.Held = nil // those are among the former gaps
-	return former.Union(roster.KeptOut{Void: event.SpansOf(r.Void()...), Held: stretch.RangesOf(waiting...), Rejected: stretch.RangesOf(rejected...)})
+	former.Held = nil    // those are among the former gaps
+	former.Notices = nil // those are judged by the terms of the file that names them
+	own := r.KeptOutByRevocations(q.history.Extent)
+	own.Held, own.Rejected = stretch.RangesOf(waiting...), stretch.RangesOf(rejected...)
+	return former.Union(own)
 }
 
 // KeepsOut reports whether a write that a file offers must wait for an operator, whatever the file says of it. It is told

@@ -77,7 +77,7 @@ func (s *Server) ImportFlags(ids []event.ID) error {
 
 // Flag has some imported events await review in the history.
 func (s *Server) Flag(ids []event.ID) error {
-	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Flagged()[id] })
+	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Flagged()[id] || s.roster.Accepted(id) })
 	for some := range slices.Chunk(ids, review.MaxListed) {
 		if err := s.announce(roster.Change{Flagged: some}); err != nil {
 			return err
@@ -134,6 +134,11 @@ func (s *Server) RecordImport(record roster.Import) error {
 	}
 	record.Start = s.ledger.Next()
 	return s.announce(roster.Change{Import: &record})
+}
+
+// Suspect is the positions at which a file's lines may be a thief's, although the file does not know it.
+func (s *Server) Suspect(extent event.Spans, told roster.KeptOut) event.Spans {
+	return s.roster.Suspect(extent, told, s.history.Extent)
 }
 
 // Returned is every position that an entry had before it was imported or accepted from review.

@@ -40,10 +40,10 @@ func TestAnExportThatHasNoRoomForAnOldVoidSpanIsNotSuspect(t *testing.T) {
 	}
 	first := roster.Import{Extent: extent[:roster.MostVoidNamed], KeptOut: roster.KeptOut{Void: void[:roster.MostVoidNamed]}}
 	s.Change(roster.Change{Import: &first})
-	if len(s.Roster.Suspect(extent, nil)) == 0 {
+	if len(s.Roster.Suspect(extent, roster.KeptOut{}, nil)) == 0 {
 		t.Error("an export that knows of no revocation is believed")
 	}
-	if suspect := s.Roster.Suspect(extent, void[1:]); len(suspect) > 0 {
+	if suspect := s.Roster.Suspect(extent, roster.KeptOut{Void: void[1:]}, nil); len(suspect) > 0 {
 		t.Errorf("%v is suspect", suspect)
 	}
 }

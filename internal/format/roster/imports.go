@@ -48,12 +48,14 @@ type imports struct {
 	records         []Import
 	expected, found event.Spans
 	keptOut         KeptOut
-	ended           []Import // the latest such record of each former site
+	toldBy          map[event.PhoneID]Import // of each of its phones
+	ended           []Import                 // the latest such record of each former site
 }
 
 func (all *imports) add(record Import) {
 	all.records = append(all.records, record)
 	all.keptOut = all.keptOut.Union(record.KeptOut)
+	all.noteRevokedPhones(record)
 	all.found = all.found.Union(record.Found)
 	all.expected = all.expected.Union(record.Extent).Union(record.Inherited).Minus(all.found)
 	if record.Ended {

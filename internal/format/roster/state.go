@@ -46,6 +46,7 @@ type state struct {
 	relics      []Relic
 	reached     event.Spans
 	revoked     map[trust.Key]Revocation
+	cutOffs     []cutOff
 	opened      int64
 	kits
 	lineage

@@ -20,7 +20,9 @@ func falseLine(more string) string {
 
 const (
 	forReview = `,"for_review":true`
-	voidFrom2 = `,"void_positions":[["1.c66939bd:2","1.c66939bd:2147483647"]]`
+	// revoked is all that a file says of a stolen machine that its phones never saw lead.
+	revoked   = `,"revocations":[{"record":"2.c66939bd:2"}]`
+	voidFrom2 = revoked + `,"void_positions":[["1.c66939bd:2","1.c66939bd:2147483647"]]`
 )
 
 func (s *site) reject(id string) {
@@ -123,6 +125,26 @@ func TestAnExportSaysThatAPhonesWriteWasSkipped(t *testing.T) {
 	s.importLines(file) // which counts it once already
 	if status := s.do(request{path: v1 + "status"}).Body.String(); strings.Contains(status, "former site") {
 		t.Errorf("the status is %s", status)
+	}
+}
+
+func TestAHeldWritesGapClosesWhereverItIsPassedOn(t *testing.T) {
+	t.Parallel()
+	a, b, c := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{})
+	carry := func() {
+		b.importLines(a.exportedText())
+		c.importLines(b.exportedText())
+		a.importLines(c.exportedText())
+	}
+	a.importLines(soundLine(""), falseLine(forReview))
+	carry()
+	c.expect(request{path: v1 + "status"}, 200, fields{"except": "1 entries of a former site"})
+	a.expectKeptOut("1")
+	check(a.api.do(t.Context(), func(srv *server.Server) { check(srv.AcceptEvents([]event.ID{idOf(falseID)})) }))
+	a.await(v1+"status", fields{"events": "2", "unsafe": "0"})
+	carry()
+	for _, s := range []*site{a, b, c} {
+		s.expect(request{path: v1 + "status"}, 200, fields{"events": "2", "except": "[]"})
 	}
 }
 

@@ -3,6 +3,9 @@ package export
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
 
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/roster"
@@ -14,9 +17,9 @@ import (
 
 // These keep a line within event.MaxLine. Any lacked writes that are not named stay missing at the site that imports it.
 const (
-	mostTerms   = 500
 	mostRanges  = 200
 	mostKeptOut = 100
+	mostNotices = 40
 	// MostNamedWrites bounds the writes in each list of ranges.
 	MostNamedWrites = 1 << 20
 )
@@ -29,10 +32,20 @@ type Gaps struct {
 	// Writes has the ends of each range of missing writes that may never have had a position. A site knows its gaps by position, so
 	// they are given those of a made-up term, which is last in Own. A later import that brings them closes the gap.
 	Writes [][2]event.ID `json:"missing_writes"`
+	// FormerWrites is the same for the made-up terms in Inherited.
+	FormerWrites []StoodFor `json:"former_missing_writes"`
 	// These are a roster.KeptOut.
 	Void     [][2]event.Position `json:"void_positions"`
 	Held     [][2]event.ID       `json:"held_writes"`
 	Rejected [][2]event.ID       `json:"rejected_writes"`
+	Notices  []roster.Notice     `json:"revocations"`
+	Phones   []string            `json:"revoked_phones"`
+}
+
+// StoodFor is the writes that a made-up term stands for.
+type StoodFor struct {
+	Through event.Position `json:"through"`
+	Writes  [][2]event.ID  `json:"writes"`
 }
 
 // GapsOf takes the missing positions of a site, those of the sites that it had imported, and what it omits besides.
@@ -40,24 +53,42 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 	g := Gaps{
 		Own: lastOf(own), Inherited: lastOf(inherited), Writes: endsOf(omitted.Lacked, mostRanges),
 		Held: endsOf(omitted.Held, mostKeptOut), Rejected: endsOf(omitted.Rejected, mostKeptOut),
+		Notices: tail(omitted.Notices, mostNotices),
 	}
+	for _, phone := range tail(omitted.Phones, mostKeptOut) {
+		g.Phones = append(g.Phones, fmt.Sprintf("%08x", uint32(phone)))
+	}
+	g.FormerWrites = stoodFor(g.Inherited, omitted.FormerLacked, mostRanges-len(g.Writes))
 	if len(omitted.Lacked) > 0 {
 		sum := event.Digest(pack.Encode(omitted.Lacked)) // so that other writes have another term
 		term := event.NewTerm(omitted.NextTerm, binary.BigEndian.Uint32(sum[:])|1<<31).WithPageSize(event.MaxPageSize)
 		g.Own = append(g.Own, event.Position{Term: term, Seq: uint32(min(int64(omitted.Lacked.Len()), event.MaxSeq))})
 	}
-	for _, span := range omitted.Void[max(0, len(omitted.Void)-roster.MostVoidNamed):] {
+	for _, span := range tail(omitted.Void, roster.MostVoidNamed) {
 		g.Void = append(g.Void, [2]event.Position{span.First(), span.Last()})
 	}
 	return g
+}
+
+// stoodFor names as many ranges as there is room for. A term takes the room of one.
+func stoodFor(gaps []event.Position, lacked []roster.LockedWrites, room int) (all []StoodFor) {
+	for _, through := range gaps {
+		if i := slices.IndexFunc(lacked, func(l roster.LockedWrites) bool { return l.StandIns == through.Term }); i >= 0 && room > 1 {
+			writes := endsOf(lacked[i].IDs, room-1)
+			all, room = append(all, StoodFor{through, writes}), room-1-len(writes)
+		}
+	}
+	return all
 }
 
 func lastOf(missing event.Spans) (last []event.Position) {
 	for _, span := range missing.FromStart() {
 		last = append(last, span.Last())
 	}
-	return last[max(0, len(last)-mostTerms):]
+	return tail(last, roster.MostTermsNamed)
 }
+
+func tail[T any](list []T, most int) []T { return list[max(0, len(list)-most):] }
 
 func endsOf(ids stretch.Ranges, most int) (ends [][2]event.ID) {
 	writes := 0
@@ -74,9 +105,17 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(bytes.TrimSuffix(b, []byte("}\n")), "missing_through", g.Own, jsontext.AppendPosition)
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
+	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)
 	b = appendPairs(b, "void_positions", g.Void, jsontext.AppendPosition)
+	b = appendList(b, "revocations", g.Notices, appendJSON)
+	b = appendList(b, "revoked_phones", g.Phones, jsontext.AppendString)
 	b = appendPairs(b, "held_writes", g.Held, jsontext.AppendID)
 	return append(appendPairs(b, "rejected_writes", g.Rejected, jsontext.AppendID), "}\n"...)
+}
+
+func appendJSON[T any](b []byte, item T) []byte {
+	text, _ := json.Marshal(item) // positions and ids cannot fail
+	return append(b, text...)
 }
 
 func appendPairs[T any](b []byte, name string, pairs [][2]T, appendItem func([]byte, T) []byte) []byte {

@@ -20,7 +20,7 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 func recordExtent(s *server.Server, survey Survey) error {
 	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked}
 	if isOwn := len(record.Extent) < len(survey.Extent); !isOwn {
-		record.KeptOut = survey.KeptOut.Minus(s.Roster().FormerKeptOut())
+		record.KeptOut = s.Roster().NewsIn(survey.Extent, survey.KeptOut)
 	} else if lacked := record.Locked; lacked != nil && s.AccountsFor(lacked.IDs) { // or they would be counted twice
 		record.Extent, record.Locked = record.Extent.Minus(record.Extent.OfTerm(lacked.StandIns)), nil
 	}
@@ -31,6 +31,19 @@ func recordExtent(s *server.Server, survey Survey) error {
 		return nil
 	}
 	return s.RecordImport(record)
+}
+
+// recordStandIns puts on the roster the writes that inherited gaps stand for, so that each closes when its write comes.
+func recordStandIns(s *server.Server, survey Survey) error {
+	for _, locked := range survey.FormerLocked {
+		if slices.ContainsFunc(s.Roster().LockedWrites(), func(l roster.LockedWrites) bool { return l.StandIns == locked.StandIns }) {
+			continue
+		}
+		if err := s.RecordImport(roster.Import{Locked: &locked}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recordEnd closes the gaps whose events the file has shown to be here under other positions, and records where the last

@@ -64,7 +64,7 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 		err = im.stamp(ctx, nil, 0)
 	}
 	if err == nil {
-		err = im.flagVoid(ctx)
+		err = im.flagDiscredited(ctx)
 	}
 	if err == nil {
 		err = im.recordEnd(ctx)
@@ -106,6 +106,7 @@ type importer struct {
 	suspect event.Spans        // as the roster last gave them
 	held    []event.Span       // the stamps of the lines that the file takes for sound, and that are kept out
 	heldIDs map[event.ID]bool  // of all that are kept out
+	sound   []event.Span       // the positions here of the lines that are not kept out
 	events  int
 	unsafe  event.Spans
 	// uncopied counts the events for review that are not yet on enough phones.
@@ -173,30 +174,30 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 
 // place returns the lines that the server did not take.
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
+	if !im.recorded {
+		if err := recordExtent(s, im.survey); err != nil {
+			return batch, err
+		}
+		if err := errors.Join(recordStandIns(s, im.survey), s.ImportWards(im.survey.Wards)); err != nil {
+			return batch, err
+		}
+		im.recorded = true
+	}
 	var flagged []event.ID
 	var copied []event.PhoneID
 	for _, line := range batch {
 		if line.Copied && !slices.Contains(copied, line.ID.Phone) {
 			copied = append(copied, line.ID.Phone)
 		}
-		if line.Flagged {
+		if line.Flagged || im.intrudes(s, &line) {
 			flagged = append(flagged, line.ID)
 		}
-	}
-	if !im.recorded {
-		if err := recordExtent(s, im.survey); err != nil {
-			return batch, err
-		}
-		if err := s.ImportWards(im.survey.Wards); err != nil {
-			return batch, err
-		}
-		im.recorded = true
 	}
 	if err := errors.Join(s.ImportFlags(flagged), s.ImportCopied(copied)); err != nil {
 		return batch, err
 	}
 	noted := s.Returned()
-	im.suspect = s.Roster().Suspect(im.survey.Extent, im.survey.KeptOut.Void)
+	im.suspect = s.Suspect(im.survey.Extent, im.survey.KeptOut)
 	for i, line := range batch {
 		if err := im.placeLine(s, line, noted); err != nil {
 			return batch[i:], err
@@ -243,6 +244,7 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 		im.resent = append(im.resent, stamps)
 	}
 	im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
+	im.noteSound(at)
 	im.events++
 	return nil
 }

@@ -1,11 +1,10 @@
 package rescue
 
 import (
-	"context"
-	"errors"
 	"slices"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -17,12 +16,28 @@ func (im *importer) keepsOut(s *server.Server, line *Line) bool {
 	switch {
 	case line.ForReview || s.HeldForReview().KeepsOut(line.ID, !line.unstamped()):
 		return true
-	case len(im.suspect) == 0 || s.Has(line.ID) || s.Roster().Accepted(line.ID):
+	case s.Has(line.ID) || s.Roster().Accepted(line.ID):
 		return false
+	case line.unstamped():
+		_, revoked := im.revokedUnheard(s, line.ID.Phone)
+		return revoked
 	}
 	// A stolen key can also seal something new at a position that it had given before.
 	forged := len(im.suspect.OfTerm(line.Position.Term)) > 0 && s.Indexed(line.Position)
 	return forged || slices.ContainsFunc(line.stamps(), im.suspect.Has)
+}
+
+// revokedUnheard finds the import that told of a phone's revocation, if this file has not heard of it.
+func (im *importer) revokedUnheard(s *server.Server, phone event.PhoneID) (roster.Import, bool) {
+	told, revoked := s.Roster().ToldOfRevoked(phone)
+	return told, revoked && !slices.Contains(im.survey.KeptOut.Phones, phone)
+}
+
+// intrudes reports whether a former site's revoked phone had a line stamped there, unknown to those who revoked it.
+func (im *importer) intrudes(s *server.Server, line *Line) bool {
+	told, revoked := im.revokedUnheard(s, line.ID.Phone)
+	return revoked && !line.unstamped() && !line.ForReview && !slices.ContainsFunc(line.stamps(), told.Extent.Has) &&
+		len(told.Extent.Intersect(im.survey.Extent)) > 0
 }
 
 // hold keeps a line for review, with the stamp by which later lines name it.
@@ -40,33 +55,4 @@ func (im *importer) hold(s *server.Server, line *Line) error {
 		}
 	}
 	return nil
-}
-
-// flagVoid flags what an earlier file brought into the history, and this one shows to be a revoked server's. It cannot be
-// taken out again, since staff may have acted on it.
-func (im *importer) flagVoid(ctx context.Context) error {
-	var snapshot *server.Snapshot
-	var void event.Spans
-	err := im.site.Do(ctx, func(s *server.Server) {
-		if void = foreign(s, im.survey.KeptOut.Void).Intersect(s.Roster().FormerExtent()).Intersect(s.Returned()); len(void) > 0 {
-			snapshot = s.Snapshot()
-		}
-	})
-	if err != nil || snapshot == nil {
-		return err
-	}
-	var ids []event.ID
-	err = snapshot.History(func(e *event.Entry) error {
-		named := im.heldIDs[e.ID] || im.survey.KeptOut.Held.Has(e.ID) || im.survey.KeptOut.Rejected.Has(e.ID)
-		if named && slices.ContainsFunc(e.FormerPositions(), void.Has) {
-			ids = append(ids, e.ID)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	var refused error
-	err = im.site.Do(ctx, func(s *server.Server) { refused = s.Flag(ids) })
-	return errors.Join(err, refused)
 }

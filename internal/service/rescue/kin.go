@@ -40,9 +40,10 @@ type Survey struct {
 	// Extent is every position that the export's site is known to have stamped. Inherited is the same for the sites that
 	// it had imported with gaps.
 	Extent, Inherited event.Spans
-	Locked            *roster.LockedWrites `json:",omitempty"`
-	KeptOut           roster.KeptOut       `json:",omitzero"`
-	HasLinks          bool                 // some line says what its phone's boot followed
+	Locked            *roster.LockedWrites  `json:",omitempty"`
+	FormerLocked      []roster.LockedWrites `json:",omitempty"` // what some of Inherited stand for
+	KeptOut           roster.KeptOut        `json:",omitzero"`
+	HasLinks          bool                  // some line says what its phone's boot followed
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
 	AsNew bool
 }
@@ -113,6 +114,7 @@ func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
 	if line.locked != nil {
 		s.Locked = line.locked
 	}
+	s.FormerLocked = append(s.FormerLocked, line.formerLocked...)
 	if !line.keptOut.IsZero() {
 		s.KeptOut = s.KeptOut.Union(line.keptOut)
 	}

@@ -69,17 +69,18 @@ type Line struct {
 	Ward    string // its author's first
 	Copied  bool   // its author has been on more than one device
 
-	place     event.Place          // where its site listed it, but for any move before a later event of its phone
-	former    []event.Position     // the positions that it had had before
-	again     []event.Position     // its later stamps
-	seenAgain []event.Spans        // what the servers of those knew, if it is an outside write
-	linked    bool                 // the export gives its After, even if that is none
-	seenAll   bool                 // the export does not say what was seen
-	misplaced bool                 // the export lists it at its position, and not at its place
-	gaps      export.Gaps          // on an export's first line
-	locked    *roster.LockedWrites // likewise
-	keptOut   roster.KeptOut       // likewise
-	noteKey   []byte               // of a restricted note that the export opened
+	place        event.Place           // where its site listed it, but for any move before a later event of its phone
+	former       []event.Position      // the positions that it had had before
+	again        []event.Position      // its later stamps
+	seenAgain    []event.Spans         // what the servers of those knew, if it is an outside write
+	linked       bool                  // the export gives its After, even if that is none
+	seenAll      bool                  // the export does not say what was seen
+	misplaced    bool                  // the export lists it at its position, and not at its place
+	gaps         export.Gaps           // on an export's first line
+	locked       *roster.LockedWrites  // likewise
+	formerLocked []roster.LockedWrites // likewise
+	keptOut      roster.KeptOut        // likewise
+	noteKey      []byte                // of a restricted note that the export opened
 }
 
 // unstamped reports whether the line is a write that a rescue found in an outbox. Its position is then made up.
@@ -167,6 +168,9 @@ func parseLine(raw lines.Line) (Line, error) {
 	}
 	line.noteKey, _ = hex.DecodeString(in.NoteKey) // the import counts a note with no good key, and says so
 	if line.locked, err = in.locked(); err != nil {
+		return Line{}, err
+	}
+	if line.formerLocked, err = in.formerLocked(); err != nil {
 		return Line{}, err
 	}
 	if line.keptOut, err = in.keptOut(); err != nil {

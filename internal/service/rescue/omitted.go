@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
@@ -26,6 +27,18 @@ func (in *lineFields) locked() (*roster.LockedWrites, error) {
 	return &roster.LockedWrites{IDs: ids, StandIns: in.Own[len(in.Own)-1].Term}, nil
 }
 
+// formerLocked is the same for the sites that the file's own had imported.
+func (in *lineFields) formerLocked() (all []roster.LockedWrites, _ error) {
+	for _, former := range in.FormerWrites {
+		ids, err := rangesIn("former_missing_writes", former.Writes)
+		if err != nil || !slices.Contains(in.Inherited, former.Through) {
+			return nil, malformed("former_missing_writes")
+		}
+		all = append(all, roster.LockedWrites{IDs: ids, StandIns: former.Through.Term})
+	}
+	return all, nil
+}
+
 func (in *lineFields) keptOut() (roster.KeptOut, error) {
 	var void []event.Span
 	for _, ends := range in.Void {
@@ -35,9 +48,17 @@ func (in *lineFields) keptOut() (roster.KeptOut, error) {
 		}
 		void = append(void, span)
 	}
+	var phones []event.PhoneID
+	for _, text := range in.Phones {
+		phone, err := strconv.ParseUint(text, 16, 32)
+		if err != nil || phone == 0 {
+			return roster.KeptOut{}, malformed("revoked_phones")
+		}
+		phones = append(phones, event.PhoneID(phone))
+	}
 	held, errHeld := rangesIn("held_writes", in.Held)
 	rejected, errRejected := rangesIn("rejected_writes", in.Rejected)
-	return roster.KeptOut{Void: event.SpansOf(void...), Held: held, Rejected: rejected}, errors.Join(errHeld, errRejected)
+	return roster.KeptOut{Void: event.SpansOf(void...), Held: held, Rejected: rejected, Notices: in.Notices, Phones: phones}, errors.Join(errHeld, errRejected)
 }
 
 // rangesIn takes writes through the API too, which Ranges.Valid does not.
