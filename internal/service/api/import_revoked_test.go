@@ -10,8 +10,6 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-func (s *site) statusText() string { return s.do(request{path: v1 + "status"}).Body.String() }
-
 func TestWhatARevokedStandbyStampedUnseenIsHeldWhenAFileBringsIt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
