@@ -66,3 +66,27 @@ func TestAThirdKitOfRelease070KeepsTheSecondsAuthorityAndItsSuccessorDoesNot(t *
 		t.Error("the fourth kit's authority does not follow the third's")
 	}
 }
+
+func TestAClientThatHasFailedIsSoonShownALeafOfThePresentAuthority(t *testing.T) {
+	server := must(laterKits(2)[2].NewIdentity(rand.Reader))
+	conn, _ := net.Pipe()
+	for name, c := range map[string]struct {
+		extensions      []uint16
+		completes, want string // the leaves are Present or inherited
+	}{
+		"Chromium": {[]uint16{applicationSettings}, "nnnnnnnnnnnnnn", "PPPPPPPPPPPPPP"},
+		"OpenSSL":  {[]uint16{encryptThenMAC}, "nnnnnnnnnnnnnn", "PPPPPPPPPPPPPP"},
+		"another":  {nil, "nnnnnnnnnnnnnn", "PPPPPPiPPPPPiP"},
+		"one with the first certificate, on poor Wi-Fi": {nil, "nnnnnnynnynnnnnny", "PPPPPPiiiiiiiiiiP"},
+	} {
+		leaves, got := must(server.Leaves(nil, time.Now)), ""
+		for _, completed := range c.completes {
+			chain := must(leaves.GetCertificate(&tls.ClientHelloInfo{Conn: conn, Extensions: c.extensions})).Certificate
+			got += map[int]string{2: "i", 3: "P"}[len(chain)]
+			leaves.NoteHandshake(conn.RemoteAddr(), completed == 'y')
+		}
+		if got != c.want {
+			t.Errorf("%s was shown %s, want %s", name, got, c.want)
+		}
+	}
+}

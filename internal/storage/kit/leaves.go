@@ -29,6 +29,12 @@ const (
 	delegatedCredentials   = 34
 )
 
+// OpenSSL sends the first of these, and not the second. GnuTLS sends both.
+const (
+	encryptThenMAC  = 22
+	recordSizeLimit = 28
+)
+
 // Leaves makes a server's certificates.
 type Leaves struct {
 	id      *Identity
@@ -66,7 +72,7 @@ func (l *Leaves) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, e
 		template.NotBefore = l.start()
 		template.NotAfter = template.NotBefore.Add(lifetime)
 	}
-	issuer, chain, err := l.id.issuer(!l.refusals.refusesRenewals(hello.Conn.RemoteAddr()))
+	issuer, chain, err := l.id.issuer(acceptsRenewals(hello) || !l.refusals.tryInherited(hello.Conn.RemoteAddr()))
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +89,12 @@ func acceptsAnyLifetime(hello *tls.ClientHelloInfo) bool {
 	return slices.ContainsFunc(hello.Extensions, func(extension uint16) bool {
 		return extension == oldApplicationSettings || extension == applicationSettings || extension == delegatedCredentials
 	})
+}
+
+// acceptsRenewals reports whether the client is Chromium or OpenSSL, which follow renewals from any of the site's certificates.
+func acceptsRenewals(hello *tls.ClientHelloInfo) bool {
+	sends := func(extension uint16) bool { return slices.Contains(hello.Extensions, extension) }
+	return sends(oldApplicationSettings) || sends(applicationSettings) || sends(encryptThenMAC) && !sends(recordSizeLimit)
 }
 
 // template leaves out each host that the authority does not cover, as one would spoil the whole leaf.

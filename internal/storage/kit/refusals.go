@@ -17,8 +17,23 @@ const (
 // refusals counts the handshakes that have failed, for each address of a client.
 type refusals struct {
 	mu     sync.Mutex
-	byHost map[string]int
+	byHost map[string]refuser
 }
+
+type refuser struct {
+	failed    int
+	inherited trial
+}
+
+// A trial is how far a client has come with a leaf from the inherited intermediate.
+type trial int
+
+const (
+	notNow trial = iota
+	due
+	shown
+	accepted
+)
 
 func hostOf(address net.Addr) string {
 	host, _, _ := net.SplitHostPort(address.String())
@@ -27,19 +42,24 @@ func hostOf(address net.Addr) string {
 
 // refusesDates reports whether it is a client's turn for a leaf that is valid at all times. The turns alternate, so
 // one that refuses that too is not stuck with it.
-func (r *refusals) refusesDates(client net.Addr) bool { return r.turn(client)%2 == 1 }
-
-// refusesRenewals reports whether it is a client's turn for a leaf from the inherited intermediate. Go and Firefox count a
-// renewal against the length that the first kit's root allows, so they need that for as long as they trust only that root.
-func (r *refusals) refusesRenewals(client net.Addr) bool {
-	turn := r.turn(client)
-	return turn == 1 || turn == 2
-}
-
-func (r *refusals) turn(client net.Addr) int {
+func (r *refusals) refusesDates(client net.Addr) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.byHost[hostOf(client)] / refusalsBeforeOther
+	return r.byHost[hostOf(client)].failed/refusalsBeforeOther%2 == 1
+}
+
+// tryInherited reports whether to show a client a leaf from the inherited intermediate. Go and Firefox count a renewal
+// against the length that the first kit's root allows, so they need that for as long as they trust only that root.
+// The site's present certificate cannot verify it, so it gets only one try in each turn.
+func (r *refusals) tryInherited(client net.Addr) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.byHost[hostOf(client)]
+	if c.inherited == due {
+		c.inherited = shown
+		r.byHost[hostOf(client)] = c
+	}
+	return c.inherited != notNow
 }
 
 // NoteHandshake is told whether each handshake was completed. A client keeps the kind of leaf that it has accepted.
@@ -48,18 +68,31 @@ func (l *Leaves) NoteHandshake(client net.Addr, completed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	host := hostOf(client)
-	n := r.byHost[host]
-	if completed {
-		n -= n % refusalsBeforeOther
-	} else {
-		n = (n + 1) % (kindsOfLeaf * refusalsBeforeOther)
-	}
+	c := r.byHost[host].after(completed)
 	delete(r.byHost, host)
-	if n == 0 {
+	if c == (refuser{}) {
 		return
 	}
 	if r.byHost == nil || len(r.byHost) >= mostRefusers {
-		r.byHost = map[string]int{}
+		r.byHost = map[string]refuser{}
 	}
-	r.byHost[host] = n
+	r.byHost[host] = c
+}
+
+func (c refuser) after(completed bool) refuser {
+	if completed {
+		c.failed -= c.failed % refusalsBeforeOther
+		if c.inherited == shown {
+			c.inherited = accepted
+		}
+		return c
+	}
+	c.failed = (c.failed + 1) % (kindsOfLeaf * refusalsBeforeOther)
+	switch newTurn := c.failed%refusalsBeforeOther == 0; {
+	case newTurn && c.inherited == notNow:
+		c.inherited = due
+	case newTurn || c.inherited == shown:
+		c.inherited = notNow
+	}
+	return c
 }
