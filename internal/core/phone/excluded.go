@@ -19,8 +19,8 @@ const (
 	excludedBytes = 512 << 10
 	// maxMarks keeps a report within a message. The rest are listed as the first are released.
 	maxMarks = 32768
-	// Dockets take no more than one part in so many of the budget.
-	docketsPart = 4
+	// Dockets take no more than one part in so many of the budget, so that new writes can still become safe.
+	docketsPart = 2
 )
 
 func (p *Phone) mergeRoster(pieces []roster.Piece) error {
@@ -98,7 +98,13 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 	p.answer(now, m.Read, &answer)
 }
 
+// onDropExcluded heeds only the server of the highest term, unless the phone is revoked, and so in no term.
 func (p *Phone) onDropExcluded(m *wire.DropExcluded) {
+	if p.link.revoked {
+		p.purging.purgedAt = 0
+	} else if p.link.outranked(p.link.term) || p.link.term != p.roster.Highest() {
+		return
+	}
 	p.runStore.DeleteWithheld(m.Marks)
 	p.reportSoon()
 }

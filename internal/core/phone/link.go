@@ -267,6 +267,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onErase(m)
 	case *wire.AskExcluded:
 		p.onAskExcluded(now, m)
+	case *wire.DropExcluded:
+		p.onDropExcluded(m)
 	case *wire.AskDirectory:
 		p.onAskDirectory(now, m)
 	case *wire.AskOutbox:
@@ -333,8 +335,6 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetAside(m)
 	case *wire.KeepDocket:
 		return p.onKeepDocket(m)
-	case *wire.DropExcluded:
-		p.onDropExcluded(m)
 	case *wire.Directory:
 		p.onDirectory(m)
 	case *wire.Plan:

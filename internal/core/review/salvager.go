@@ -81,7 +81,7 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 func NewSalvager(h *history.History, table *clients.Table, queue *Queue) *Salvager {
 	s := &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}, unsalvaged: map[event.Position]event.ID{}}
 	s.namesOnly = map[runstore.Mark]naming{}
-	s.dockets.ids = map[event.ID]bool{}
+	s.dockets.ids = map[event.ID][]runstore.Mark{}
 	s.loadTraces()
 	return s
 }
@@ -120,7 +120,7 @@ func (s *Salvager) NoteReport(h *clients.Client, excluded wire.Excluded) {
 
 // Needed reports whether the site can have any excluded run. Most sites never do.
 func (s *Salvager) Needed() bool {
-	return s.reported || len(s.own)+len(s.dockets.ids) > 0 || s.history.Roster.AnyServerRevoked()
+	return s.reported || len(s.own)+len(s.dockets.ids)+len(s.history.Roster.Docketed()) > 0 || s.history.Roster.AnyServerRevoked()
 }
 
 // Reported is the positions of those runs.
@@ -286,20 +286,26 @@ func (s *Salvager) Due(now time.Duration) bool {
 // Releases is the excluded runs that nothing depends on any more, once it has stored those that are traces. The function
 // that it is given says which of some positions are not yet safe. A retiring phone does not wait for those that are given up,
 // nor for rejected events once their rejections are safe. Other phones keep those, since they can still be accepted.
+// A revoked phone is like those, but gives up a docket as soon as three others have it, and its rejected events too.
 func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.Spans, rejectionsSafe bool) (releases []Release) {
 	ofStayers := map[runstore.Mark]bool{}
 	ofLeavers := map[runstore.Mark]bool{}
+	ofRevoked := map[runstore.Mark]bool{}
 	for _, c := range s.clients.Seated() {
 		needless, unawaited := ofStayers, event.Spans(nil)
-		if c.Client.Member.Retiring {
+		revoked := c.Client.Member.Revoked && c.Client.Mirror == nil
+		retiring := c.Client.Member.Retiring && !revoked
+		if revoked {
+			needless = ofRevoked
+		} else if retiring {
 			needless, unawaited = ofLeavers, givenUp
 		}
 		release := Release{To: c}
 		for _, mark := range s.held.Of(c.Client).Marks {
 			if _, judged := needless[mark]; !judged {
-				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && c.Client.Member.Retiring)
+				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && (retiring || revoked && s.isDocket(mark)))
 				needless[mark] = all && len(unsafe(stamps)) == 0
-				needless[mark] = needless[mark] || c.Client.Member.Retiring && s.isSafeDocket(mark)
+				needless[mark] = needless[mark] || (retiring || revoked) && s.isSafeDocket(mark)
 				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {
 					s.keepIndex(s.namesOnly[mark].run)
 				}
@@ -308,7 +314,7 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 				release.Marks = append(release.Marks, mark)
 			}
 		}
-		if c.Fenced && !c.Stalled && len(release.Marks) > 0 {
+		if (c.Fenced || revoked && c.Reported) && !c.Stalled && len(release.Marks) > 0 {
 			releases = append(releases, release)
 		}
 	}

@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 var formerVoid = event.Position{Term: event.NewTerm(1, 7).WithPageSize(64), Seq: 3}
@@ -147,5 +150,100 @@ func TestADocketOnTwoPhonesCountsAsUncopied(t *testing.T) {
 	s.run(5 * time.Second)
 	if n := s.server.UncopiedUndecided(); n != 0 {
 		t.Errorf("%d are uncopied with the third phone back", n)
+	}
+}
+
+func TestASpareThatTakesOverCopiesImportedEventsOnlyIfTheirKeepersAreGone(t *testing.T) {
+	for _, gone := range []bool{true, false} {
+		s, events := withDocket(t)
+		disk := memstore.New()
+		s.connect(must(phone.OpenMirror(disk, s.cfg.Identity, s.random)))
+		s.run(10 * time.Second)
+		first := s.docketKeepers()
+		left := slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return gone && slices.Contains(first, p) })
+		s.takeOverWith(disk)
+		s.connect(left...)
+		s.run(time.Minute)
+		copies := 0
+		for _, p := range left {
+			copies += len(p.RunStore().Withheld())
+		}
+		if copies != event.SafeCopies || s.server.Thin().Warning != "" {
+			t.Errorf("gone: %v; the phones that are left have %d dockets, and the warning is %q", gone, copies, s.server.Thin().Warning)
+		}
+		s.replace()
+		s.connect(left...)
+		s.run(10 * time.Second)
+		if got := s.server.ForReview(); !reflect.DeepEqual(got, events) || must(s.server.HeldForReview().Voids())[formerVoid] != events[0].ID {
+			t.Errorf("gone: %v; the replacement holds %v", gone, got)
+		}
+	}
+}
+
+func TestARevokedPhoneErasesItsDocketOnceThatIsNotNeeded(t *testing.T) {
+	for name, end := range map[string]func(*site){
+		"a third phone has it": func(s *site) { s.connect(s.phones[3]) },
+		"it is rejected": func(s *site) {
+			check(t, s.server.RejectEvents(s.server.HeldForReview().IDs()))
+			s.connect(s.phones[3])
+		},
+		"it is accepted": func(s *site) {
+			check(t, s.server.AcceptEvents(s.server.HeldForReview().IDs()))
+			s.connect(s.phones[3])
+		},
+	} {
+		s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+		s.write(4)
+		s.run(time.Second)
+		s.unplug(s.phones[3])
+		s.importUndecided()
+		stolen := s.phones[0]
+		check(t, s.server.Revoke(s.labelOf(stolen)))
+		s.run(time.Second)
+		s.connect(stolen)
+		if s.run(10 * time.Second); stolen.RunStore().DocketBytes() == 0 {
+			t.Fatal("it erased a docket that only two others have")
+		}
+		end(s)
+		if s.run(20 * time.Second); stolen.RunStore().DocketBytes() > 0 {
+			t.Errorf("it keeps the docket, though %s", name)
+		}
+	}
+}
+
+func TestDocketsTakeUpToHalfOfABudgetAndTheRestDrawAWarning(t *testing.T) {
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: 2_000_000}}, 3)...)
+	s.write(3)
+	noise, random := make([]byte, 280_000), rand.NewChaCha8([32]byte{})
+	for n := range uint32(4) {
+		must(random.Read(noise))
+		check(t, s.server.ImportUndecided(event.Event{
+			ID: event.ID{Phone: 7, Boot: 1, Counter: n + 1}, Time: 1000, Kind: "note",
+			Entities: []event.Entity{{Type: "patient", Key: "Q-1"}}, Body: fmt.Appendf(nil, `{"text":%q}`, base64.StdEncoding.EncodeToString(noise)),
+		}, event.Position{}))
+		s.run(20 * time.Second)
+		if uncopied, warning := s.server.UncopiedUndecided(), s.server.Thin().Warning; uncopied != int(n/3) || (warning != "") != (n == 3) {
+			t.Fatalf("of %d events, %d are uncopied, and the warning is %q", n+1, uncopied, warning)
+		}
+	}
+	s.write(3)
+	check(t, s.server.RejectEvents(s.server.HeldForReview().IDs()))
+	s.run(5 * time.Second)
+	if status := s.server.Status(); status.Unsafe > 0 || status.Thin.Warning != "" {
+		t.Errorf("%d new writes are unsafe, and the warning is %q", status.Unsafe, status.Thin.Warning)
+	}
+}
+
+func TestADocketThatTheServersDiskLosesIsMadeAgain(t *testing.T) {
+	s, _ := withDocket(t)
+	first := s.docketKeepers()
+	s.store.Delete(first[0].RunStore().Withheld()[0].Key)
+	for _, p := range first {
+		s.unplug(p)
+		check(t, s.server.WriteOffPhone(s.labelOf(p), true))
+	}
+	s.run(20 * time.Second)
+	if n := len(s.docketKeepers()); n != len(s.phones) || s.server.UncopiedUndecided() > 0 {
+		t.Errorf("%d phones have a docket, and %d events are uncopied", n, s.server.UncopiedUndecided())
 	}
 }

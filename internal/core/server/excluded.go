@@ -1,6 +1,9 @@
 package server
 
 import (
+	"fmt"
+	"slices"
+
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
@@ -17,6 +20,9 @@ func (s *Server) salvage() {
 		return
 	}
 	s.rebuild.salvager.SealDockets(s.air.sealer.Signer())
+	for some := range slices.Chunk(s.rebuild.salvager.TakeUnlisted(), review.MaxListed) {
+		_ = s.announce(roster.Change{Docketed: some}) // the term is open, so it cannot fail
+	}
 	if s.rebuild.salvager.Due(s.now.Mono) {
 		s.spreadDockets()
 		s.settleSalvaged()
@@ -39,10 +45,21 @@ func (s *Server) spreadDockets() {
 	if !s.awakeHaveAnswered() {
 		return
 	}
+	s.rebuild.salvager.DocketStrays()
 	s.rebuild.salvager.SpreadDockets(s.now.Mono, func(c *session, docket run.Run) {
 		s.shareRoster(c)
 		s.air.lanes.Add(c, delivery.Bulk, delivery.Ready(&wire.KeepDocket{Run: docket}))
 	})
+}
+
+// docketWarning is empty unless records that were imported for review stay short of copies.
+func (s *Server) docketWarning() string {
+	stuck := s.rebuild.salvager.Stuck(s.now.Mono)
+	if stuck == 0 || s.awaitingReports() || s.roster.Closed() {
+		return ""
+	}
+	return fmt.Sprintf("%d records that were imported for review are on fewer than three phones. Decide them with `lifeboat review`, "+
+		"or open the app on more phones, or give them larger budgets.", stuck)
 }
 
 // settleSalvaged ends the wait for the excluded entries whose events are safe in the history. After a close nothing

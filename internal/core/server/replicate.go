@@ -96,6 +96,7 @@ func (s *Server) Thin() Thin {
 	}
 	t := Thin{Entries: s.writes.recopier.Thin()}
 	if !s.writes.recopier.Stuck() {
+		t.Warning = s.docketWarning()
 		return t
 	}
 	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones and in too few shares, and the server cannot make more copies. "+

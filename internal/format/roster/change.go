@@ -58,6 +58,8 @@ type Change struct {
 	Unsent stretch.Ranges `cbor:"125,keyasint,omitempty"`
 	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
+	// Docketed names events that were imported for review, and that a server must therefore keep on phones.
+	Docketed stretch.Ranges `cbor:"245,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.
 	Doubted event.Spans `cbor:"65,keyasint,omitzero"`
 	// SignIn goes before the first write of a token that is on no roster.

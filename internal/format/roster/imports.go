@@ -142,3 +142,6 @@ func (r *Roster) ImportedWith(former event.Spans) (extent event.Spans) {
 	}
 	return extent
 }
+
+// Docketed is the events that were imported for review, decided or not. It is not to be changed.
+func (r *Roster) Docketed() stretch.Ranges { return r.docketed }

@@ -21,6 +21,7 @@ type state struct {
 	unchecked       Unchecked
 	unsentOff       stretch.Ranges
 	formerCopied    []event.PhoneID
+	docketed        stretch.Ranges
 	imports         imports
 	addresses       []string
 	standbys        []Standby
@@ -154,6 +155,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.noteFormer(c.Former)
 	case c.Import != nil:
 		r.imports.add(*c.Import)
+	case len(c.Docketed) > 0:
+		r.docketed = r.docketed.Union(c.Docketed)
 	case len(c.FormerCopied) > 0:
 		r.formerCopied = slices.Concat(r.formerCopied, c.FormerCopied)
 	case c.Retire != 0:

@@ -29,7 +29,7 @@ func (s Signer) SealDockets(events []event.Event) (dockets []Run) {
 				entries[i].Counts = append(entries[i].Counts, counts[entity])
 			}
 		}
-		dockets = append(dockets, s.SealAll(entries, Whole, codec.Quick)...)
+		dockets = append(dockets, s.SealAll(entries, Whole, codec.Best)...)
 	}
 	return dockets
 }

@@ -165,6 +165,10 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 			return nil
 		case left < before:
 			progressed = time.Now()
+		case time.Since(progressed) > im.patience && len(im.unsafe) == 0 && im.uncopied > 0:
+			return fmt.Errorf("%d events for review are on the server, and are not safe: fewer than %d phones are awake and have room for "+
+				"them, in half of their budgets. Wake or enrol more, or decide the events with `lifeboat review`, and run the import again",
+				im.uncopied, event.SafeCopies)
 		case time.Since(progressed) > im.patience:
 			return fmt.Errorf("only the first %d events are on the server, and %d of them are not safe: fewer than %d phones are awake "+
 				"and have room; wake or enrol more, and run the import again", im.events+im.uncopied, im.countUnsafe(), event.SafeCopies)
