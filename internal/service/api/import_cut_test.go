@@ -54,28 +54,29 @@ func TestAnImportThatIsRunAgainKeepsItsOrderOverEntriesWithNoBodies(t *testing.T
 	s.expectNumberedNotesInOrder()
 }
 
+func (s *site) swap(off, on []int) {
+	for _, i := range off {
+		s.phones[i].Close()
+	}
+	for _, i := range on {
+		s.startPhone(s.disks[i])
+	}
+}
+
 func TestAnImportThatIsRunAgainKeepsItsOrderWhenMoreOfTheFirstTryTurnsUp(t *testing.T) {
 	t.Parallel()
 	s, lines := newSite(t, 7, server.Config{}), numberedNotes()
-	swap := func(off, on []int) {
-		for _, i := range off {
-			s.phones[i].Close()
-		}
-		for _, i := range on {
-			s.startPhone(s.disks[i])
-		}
-	}
 	night, day := []int{0, 1, 2}, []int{3, 4, 5, 6}
 	s.importLines(lines[:2]...)
 	s.syncAll()
-	swap(day, nil)
+	s.swap(day, nil)
 	s.importLines(lines[:4]...)
 	s.stop()
-	swap(night, day)
+	s.swap(night, day)
 	s.replace()
 	s.awaitHeard(fields{"state": "caught-up", "events": "2"}, "phone-0", "phone-1", "phone-2")
 	s.write(len(s.phones)-1, line("P-2", "note", `{"text":"new"}`))
 	s.importLines(lines...)
-	swap(nil, night)
+	s.swap(nil, night)
 	s.expectNumberedNotesInOrder()
 }
