@@ -14,4 +14,7 @@
 
 **Cost.** An import reads the pages that have holes once more.
 
-**Not tried.** Staff write during the first try, and the only phones with its later part are away during the second. Nothing here then shows that it went on past their writes.
+**Still open.** Staff write during the first try, and the only phones with its later part are away during the second. Nothing here then shows that it went on past their writes, and six notes are listed 1, 2, 5, 6, 3, 4.
+`TestAnImportThatIsRunAgainKeepsItsOrderWhenStaffWroteDuringTheFirstTry` is expected to fail.
+
+To list the rest after those writes would mend this case. But the second try has the same evidence when the first went no further, and an old record would then follow one that staff had written since. That was not built.

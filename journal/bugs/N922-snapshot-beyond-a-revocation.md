@@ -15,4 +15,9 @@
 **A second fix.** With nothing missing, the rebuild ended before such a snapshot had come. It now waits, unless that phone is slow (`TestNoRebuildEndsBeforeAVoidSnapshotHasComeForReview`).
 Void entries are now also reviewed in a snapshot that a sound server signed. That part has no test.
 
-**Left, by reading.** With nothing missing, a snapshot is fetched only if its last volume has a void position. One whose void entries are all in earlier volumes is read only by a rescue.
+**A third fix.** A snapshot whose void entries were all in earlier volumes was read only by a rescue. A test found 80 allergies that way, of which the server held none.
+A snapshot is now also fetched if its signer had not heard of the revocation, and had come further than the revoker knew (`roster/cutoffs.go`). The tests are in `core/server/oldvoid_test.go`.
+
+To fetch every snapshot that ends after a void position is simpler. But after one revocation or change of kit, every phone would then send its own in every rebuild, for good. A test holds that ordinary revocations fetch none.
+
+**Left.** The site does not wait for a slow phone's snapshot, so its records can come to review after `whole`.

@@ -53,7 +53,8 @@ func (g *Gleaner) unseen(phone *clients.Client, lacking event.Span) directory.Ho
 }
 
 func (g *Gleaner) reachesVoid(phone *clients.Client) bool {
-	return slices.ContainsFunc(g.offers.Of(phone).Snapshot, g.history.Void.Overlaps)
+	has := g.offers.Of(phone)
+	return g.history.MayHaveVoid(has.Snapshot, has.Signer)
 }
 
 // Seek is a phone whose snapshot may have missing entries that no other has brought, or nil.

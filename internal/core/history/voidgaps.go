@@ -1,6 +1,10 @@
 package history
 
-import "lifeboat/internal/model/event"
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
 
 // A revocation allows only the positions that something bears out, so it can make void the end of a term that a sound server
 // had found missing. That gap is no less a loss. Nothing can fill it, but it stays listed until its events are in hand.
@@ -38,4 +42,11 @@ func (h *History) notInHand(set event.Spans) event.Spans {
 		h.newInHand = nil
 	}
 	return set.Minus(h.inHand).Minus(h.Roster.Salvaged())
+}
+
+// MayHaveVoid reports whether a snapshot may have void entries. It is given the snapshot's last volume, and its signer.
+func (h *History) MayHaveVoid(last event.Spans, signer event.Term) bool {
+	return len(h.Void) > 0 && slices.ContainsFunc(last, func(s event.Span) bool {
+		return h.Void.Overlaps(s) || h.Void[0].First().Before(s.First()) && h.Roster.WentOnUnaware(signer, s.Last())
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
-	"slices"
 
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/checkpoint"
@@ -68,7 +67,7 @@ func (s *Server) ReceiveCheckpoints(sender roster.Member, issues []checkpoint.Is
 // missing entries are, and a snapshot has some of them. One that reaches void positions is taken in any case.
 func (s *Server) ReceivePart(key trust.Key, part directory.Part) error {
 	sender, err := s.sender(key)
-	reachesVoid := part.Name.Kind.IsSection() && slices.ContainsFunc(part.Name.Span, s.history.Void.Overlaps)
+	reachesVoid := part.Name.Kind.IsSection() && s.history.MayHaveVoid(part.Name.Span, part.Name.Signer)
 	if missing, _ := s.history.Missing(); err != nil || sender.Revoked || missing == 0 && !reachesVoid {
 		return err
 	}

@@ -21,14 +21,14 @@ func (r *Roster) foldRevocations(acts []Act) {
 	for _, act := range acts {
 		if v := act.Change.RevokeServer; v != nil && r.isKitsWord(act.Record, v) {
 			r.revoked[v.Key] = r.revoked[v.Key].or(*v)
-			r.cutOffs = append(r.cutOffs, cutOff{act.Record, v.Positions})
+			r.cutOffs = append(r.cutOffs, cutOff{record: act.Record, allowed: v.Positions})
 			r.keysExposed = r.keysExposed || r.mayHaveKitsKeys(v)
 		}
 	}
 	singly := maps.Clone(r.revoked)
 	for _, act := range r.kitChanges {
 		if c := act.Change.KitChange; r.kit.Extends(c.Lineage) {
-			r.cutOffs = append(r.cutOffs, cutOff{act.Record, c.Positions})
+			r.cutOffs = append(r.cutOffs, cutOff{record: act.Record, allowed: c.Positions})
 			allowed := r.allowedToKit(c.Lineage.Changes() - 1)
 			for _, server := range c.Servers {
 				r.allowAtMost(server, allowed)

@@ -94,6 +94,7 @@ func (r *Roster) foldNewest(term event.Term, n int) {
 }
 
 func (r *Roster) apply(at event.Position, c Change) {
+	r.noteCiter(at.Term, c)
 	if c.KitChange != nil {
 		r.applyKitChange(at, c)
 		return

@@ -22,12 +22,6 @@ func (n Notice) isIn(notices []Notice) bool {
 	return slices.ContainsFunc(notices, func(other Notice) bool { return other.Record == n.Record })
 }
 
-// A cutOff is a revocation of a server, or a change of kit, that is in force.
-type cutOff struct {
-	record  event.Position
-	allowed event.Spans
-}
-
 // notices names those of this site. It is given the positions that are known to be stamped.
 func (r *Roster) notices(stamped event.Spans) (notices []Notice) {
 	sound := stamped.Minus(r.Void())

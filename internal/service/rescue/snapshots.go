@@ -32,7 +32,7 @@ func (p *Pool) glean(site *history.History) (doubtful []event.Entry, _ error) {
 			continue
 		}
 		opened := p.DirectoryKeys.Unlock(part)
-		if len(opened[0].Data) == 0 && (len(missing) > 0 || slices.ContainsFunc(part.Name.Span, site.Void.Overlaps)) {
+		if len(opened[0].Data) == 0 && (len(missing) > 0 || site.MayHaveVoid(part.Name.Span, part.Name.Signer)) {
 			p.report.LockedSnapshot = true
 		}
 		snapshot := directory.Guide{}.With(opened).Snapshot()
