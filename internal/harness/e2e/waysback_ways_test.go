@@ -1,11 +1,12 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
-
-	"lifeboat/internal/storage/folder"
 )
 
 // A wayBack gets records out of a scene in which nothing runs.
@@ -61,8 +62,12 @@ var waysBack = map[string]wayBack{
 	}},
 }
 
+// unerased leaves out a phone that the power cut caught at the end of erasing itself, too. It has only its keys left.
 func (s *scene) unerased(names []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !folder.IsPhone(s.path(name)) })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		files, _ := os.ReadDir(filepath.Join(s.path(name), "phone")) // an erased one has no such folder
+		return !slices.ContainsFunc(files, func(f os.DirEntry) bool { return !strings.HasPrefix(f.Name(), "key-") })
+	})
 }
 
 func (s *scene) rebuildFrom(names ...string) *server {
