@@ -12,3 +12,5 @@
 silence. As it is, a word that is not listed still costs an alert, and the order is shown as it was written.
 
 **Test.** `TestAFHIROrdersWordsAreNeverDropped`.
+
+**Also tried.** A regular expression for "over 5 minutes" made the app 0.1 MB larger, so the words are matched.

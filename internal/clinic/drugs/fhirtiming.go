@@ -2,7 +2,6 @@ package drugs
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -78,7 +77,7 @@ var (
 	howAndWhy = spellings("give take administer inject infuse apply inhale swallow chew dissolve dilute diluted push slow slowly deep whole " +
 		"by via in mouth food water saline mild moderate severe breakthrough pain headache fever nausea vomiting agitation anxiety " +
 		"itching wheeze cough constipation seizure seizures bleeding infection sedation analgesia prophylaxis")
-	overMinutes = regexp.MustCompile(`(?i)\bover \d+(-\d+)? ?min(ute)?s?\b`)
+	minutes = spellings("min mins minute minutes")
 )
 
 // addsNothing reports whether an instruction's words only repeat what has been read, or say how and why. Any others may be
@@ -94,7 +93,10 @@ func (p *Prescription) addsNothing(text string) bool {
 		said = "continuous continuously run at " + p.Rate
 	}
 	known := append(spellings(p.Drug+" "+said), howAndWhy...)
-	all := spellings(overMinutes.ReplaceAllString(text, ""))
+	all := spellings(text)
+	if i := slices.Index(all, "over"); i >= 0 && i+2 < len(all) && slices.Contains(minutes, all[i+2]) {
+		all = slices.Delete(all, i, i+3) // "over 5 minutes"
+	}
 	for i, word := range all {
 		inAmount := words.Only(word, words.Digits) && slices.ContainsFunc(all[i+1:min(i+3, len(all))], isUnit) // "1-0-1" is a timing
 		if !inAmount && !isQualifier(word) && !slices.Contains(known, word) {
