@@ -67,6 +67,10 @@ func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("Phones that may still trust the old kit: %d. Open the app on each, and if it stays listed, type the code %s there.",
 			len(status.Lagging), status.Code))
 	}
+	if h.folder.Public.SharesAuthority() {
+		warnings = append(warnings, "Release 0.7.0 gave this kit the same certificate as the one before, so whoever has that kit or its servers "+
+			"can deceive a browser. Change the kit once more, and then replace the certificate in each browser.")
+	}
 	if len(status.Leaked) > 0 {
 		warnings = append(warnings, "These phones were given the new kit's keys before their revocation was heard of, so change the kit again: "+
 			strings.Join(status.Leaked, ", ")+".")

@@ -75,6 +75,11 @@ func (id *Identity) issuer(renewed bool) (_ signer, chain [][]byte, _ error) {
 	return signer{cert, p256(seed)}, chain, err
 }
 
+// SharesAuthority reports whether an earlier kit has this server's authority too, as is so of 0.7.0's third and later kits.
+func (id *Identity) SharesAuthority() bool {
+	return id.Server.Cert.Lineage.Changes() > 1 && len(id.Renewals) == 0
+}
+
 // AuthorityPEM is the certificate that browsers install: that of this server's kit.
 func (id *Identity) AuthorityPEM() []byte { return id.AuthorityAfter(id.Server.Cert.Lineage.Changes()) }
 

@@ -65,6 +65,11 @@ func TestAThirdKitOfRelease070KeepsTheSecondsAuthorityAndItsSuccessorDoesNot(t *
 	if refusalsUntilTrusted(third.AuthorityPEM(), fourth) != 0 || refusalsUntilTrusted(fourth.AuthorityPEM(), third) != -1 {
 		t.Error("the fourth kit's authority does not follow the third's")
 	}
+	for i, id := range []*Identity{must(kits[0].NewIdentity(rand.Reader)), second, third, fourth} {
+		if shares := id.Lock().Clear.SharesAuthority(); shares != (id == third) {
+			t.Errorf("kit %d is said to share an earlier one's authority: %v", i+1, shares)
+		}
+	}
 }
 
 func TestAClientThatHasFailedIsSoonShownALeafOfThePresentAuthority(t *testing.T) {
