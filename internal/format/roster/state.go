@@ -21,6 +21,7 @@ type state struct {
 	unchecked       Unchecked
 	unsentOff       stretch.Ranges
 	formerCopied    []event.PhoneID
+	docketed        stretch.Ranges
 	imports         imports
 	addresses       []string
 	standbys        []Standby
@@ -46,6 +47,7 @@ type state struct {
 	relics      []Relic
 	reached     event.Spans
 	revoked     map[trust.Key]Revocation
+	cutOffs     []cutOff
 	opened      int64
 	kits
 	lineage
@@ -92,6 +94,7 @@ func (r *Roster) foldNewest(term event.Term, n int) {
 }
 
 func (r *Roster) apply(at event.Position, c Change) {
+	r.noteCiter(at.Term, c)
 	if c.KitChange != nil {
 		r.applyKitChange(at, c)
 		return
@@ -153,6 +156,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.noteFormer(c.Former)
 	case c.Import != nil:
 		r.imports.add(*c.Import)
+	case len(c.Docketed) > 0:
+		r.docketed = r.docketed.Union(c.Docketed)
 	case len(c.FormerCopied) > 0:
 		r.formerCopied = slices.Concat(r.formerCopied, c.FormerCopied)
 	case c.Retire != 0:
