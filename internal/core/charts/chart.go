@@ -67,6 +67,7 @@ type Source struct {
 	Site    report.Standing
 	Guide   directory.Guide // as much of the directory as has come
 	Care    census.Care     // may be nil
+	Unsent  history.KnownUnsent
 	// HeardEnough is set once the roll call has had its chance, and the outboxes that it brought have come.
 	HeardEnough bool
 }
@@ -106,17 +107,15 @@ type judge struct {
 
 type siteSpans struct {
 	extent, known, writtenOff event.Spans
-	formerGaps                bool              // a former site was imported only in part
-	awaited                   ledger.Awaited    // empty in a rebuild, when most of them are on their way
-	skipped                   []history.Skipped // likewise
+	formerGaps                bool // a former site was imported only in part
+	awaited                   ledger.Awaited
+	skipped                   []history.Skipped
 }
 
 func (s Source) spans() siteSpans {
 	h := s.History
 	site := siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(), formerGaps: len(h.FormerGaps()) > 0}
-	if s.Site.State != report.Rebuilding {
-		site.awaited, site.skipped = h.Named(), h.Skipped()
-	}
+	site.awaited, site.skipped = s.Unsent.Named, s.Unsent.Skipped
 	return site
 }
 

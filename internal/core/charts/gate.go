@@ -16,3 +16,8 @@ func (g *Gate) Passes(term event.Term, opens func() bool) bool {
 	}
 	return term != 0 && g.openIn == term
 }
+
+// AnyOpen opens neither.
+func (g *Gates) AnyOpen(term event.Term) bool {
+	return term != 0 && (g.Early.openIn == term || g.Complete.openIn == term)
+}

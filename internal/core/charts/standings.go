@@ -20,7 +20,7 @@ type Standings struct {
 
 // Standings is cheap to take.
 func (s Source) Standings() Standings {
-	site := s.spans() // first, since a view takes the awaited writes as they were last worked out
+	site := s.spans()
 	view := s.History.Ledger.View()
 	st := Standings{source: s, site: site, view: view, survey: view.Surveys(s.History.Stamped())}
 	st.source.History = nil

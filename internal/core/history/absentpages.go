@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/order"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -28,9 +27,10 @@ func (h *History) mayHide(absent event.Spans, phone event.PhoneID, after, before
 }
 
 // stampBefore is where the phone's last write before some skipped ones was first stamped. It is zero if that is not known.
-func (h *History) stampBefore(skip order.Skip, author roster.Member) event.Position {
+func (h *History) stampBefore(skip order.Skip) event.Position {
 	previous := skip.Previous
-	if previous.Seq == 0 && !author.Copied { // a boot's link is lost with its first write, but one device has one boot at a time
+	// A boot's link is lost with its first write, but a phone has one boot at a time. Clones do not, and may have a write listed twice.
+	if previous.Seq == 0 {
 		previous = h.Ledger.LastOfOtherBoots(skip)
 	}
 	if previous.Seq == 0 || len(h.Ledger.Returned()) == 0 {

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/history/historytest"
 	"lifeboat/internal/format/roster"
@@ -70,4 +71,53 @@ func TestAHoleInTheCountersOfAFormerSitesPhoneIsListed(t *testing.T) {
 	second.ID = event.ID{Phone: 7, Boot: 1, Counter: 2}
 	hold(h, second)
 	knownbug.Expect(t, "U6", len(h.Skipped()) == 1, "nothing is listed")
+}
+
+func TestAnAbsentPageHidesNoLaterHoleOfAPhoneThatWasOnceRestored(t *testing.T) {
+	h := historytest.New(t, "ann")
+	h.Stamp(5)
+	h.Hold(h.Seal(h.Stamp(1), run.Whole))
+	second := h.Site.Write(0, "after a restart")
+	h.Site.Change(roster.Change{Clone: &roster.Clone{Phone: second.ID.Phone, Boot: second.ID.Boot}})
+	second.ID.Boot, second.ID.Counter = second.ID.Boot+1, 2
+	hold(h, second)
+	if author, _ := h.Roster.Member(second.ID.Phone); !author.Copied || len(h.Skipped()) != 1 {
+		t.Errorf("it lists %v of %+v", h.Skipped(), author)
+	}
+}
+
+func TestAnAbsentPageHidesNoLaterHoleOfAPhoneThatHasBeenQuietSince(t *testing.T) {
+	h := historytest.New(t, "ann")
+	h.Stamp(5)
+	second := h.Site.Write(0, "after a restart")
+	second.ID.Boot, second.ID.Counter = second.ID.Boot+1, 2
+	hold(h, second)
+	knownbug.Expect(t, "N1143", len(h.Skipped()) == 1, "nothing is listed")
+}
+
+func TestARebuildCountsOnlyTheHolesThatNoComingPageCanFill(t *testing.T) {
+	h := historytest.New(t, "ann", "bea")
+	h.Stamp(5)
+	hold(h, h.Site.Write(0, "after the page"))
+	skipped := h.Site.Write(0, "never stamped")
+	hold(h, h.Site.Write(0, "copied in time"))
+	if got := h.KnownUnsentSoFar(0).Skipped; len(got) != 1 || !got[0].IDs.Has(skipped.ID) {
+		t.Errorf("with an earlier page to come, it counts %v", got)
+	}
+	h.Site.Stamp(skipped)
+	hold(h, h.Site.Write(0, "later"))
+	if got := h.KnownUnsentSoFar(time.Minute).Skipped; len(got) > 0 {
+		t.Errorf("with a later page to come, it counts %v", got)
+	}
+}
+
+func TestARebuildCountsAHoleThatIsOlderThanAComingPage(t *testing.T) {
+	h := historytest.New(t, "ann", "bea")
+	hold(h, h.Site.Write(0, "saved"))
+	h.Site.Write(0, "never stamped")
+	hold(h, h.Site.Write(0, "copied in time"))
+	hold(h, h.Site.Write(1, "saved"))
+	h.Site.Stamp(h.Site.Write(1, "yet to come"))
+	hold(h, h.Site.Write(1, "later"))
+	knownbug.Expect(t, "N1141", len(h.KnownUnsentSoFar(0).Skipped) == 1, "nothing is counted")
 }

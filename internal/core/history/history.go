@@ -18,6 +18,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/roster"
@@ -51,6 +52,9 @@ type History struct {
 
 	inHand    event.Spans  // void positions whose events this server has
 	newInHand []event.Span // more of those, which come one at a time
+
+	holesSoFar []Skipped // see KnownUnsentSoFar
+	holesDueAt time.Duration
 }
 
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.

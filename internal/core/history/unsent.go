@@ -13,7 +13,7 @@ import (
 )
 
 // A write that no server here has stamped can still be known: another record names it, or its phone's later writes have
-// come. None of this is for a server that is rebuilding, when most such writes are on their way.
+// come. In a rebuild most such writes are on their way: see KnownUnsentSoFar.
 
 // Unsent sorts those writes. No write is in two of its sets.
 type Unsent struct {
@@ -108,7 +108,10 @@ type Skipped struct {
 
 // Skipped leaves out the writes that are probably in an absent page, which is listed already. It leaves out a former site's
 // too, since an import counts what it lacks by that site's positions.
-func (h *History) Skipped() (all []Skipped) {
+func (h *History) Skipped() []Skipped { return h.skippedBeyond(nil) }
+
+// skippedBeyond also leaves out any that could be at some positions, however late it was stamped.
+func (h *History) skippedBeyond(coming event.Spans) (all []Skipped) {
 	skips := h.Ledger.Skips()
 	if len(skips) == 0 || h.Only != nil {
 		return nil
@@ -116,7 +119,10 @@ func (h *History) Skipped() (all []Skipped) {
 	unindexed := h.unindexed()
 	for _, skip := range skips {
 		author, enrolled := h.Roster.Member(skip.First.Phone)
-		if !enrolled || len(unindexed) > 0 && h.mayHide(unindexed, author.Phone, h.stampBefore(skip, author), skip.Next) {
+		if !enrolled || len(unindexed) > 0 && h.mayHide(unindexed, author.Phone, h.stampBefore(skip), skip.Next) {
+			continue
+		}
+		if len(coming) > 0 && h.mayHide(coming, author.Phone, h.stampBefore(skip), endOfHistory) {
 			continue
 		}
 		hole := stretch.Only(skip.First)
@@ -130,8 +136,7 @@ func (h *History) Skipped() (all []Skipped) {
 
 // SkippedDoses says until when a skipped write could have been a dose. No write-off makes that less likely, so the doubt of
 // each order ends only with its next dose.
-func (h *History) SkippedDoses() []silence.Silence {
-	skipped := h.Skipped()
+func SkippedDoses(skipped []Skipped) []silence.Silence {
 	if len(skipped) == 0 {
 		return nil
 	}

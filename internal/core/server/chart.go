@@ -18,7 +18,10 @@ func (s *Server) ThinChart(entity event.Entity, thin event.Thinner) func() (Char
 func (s *Server) Standings() charts.Standings { return s.chartSource(s.standing()).Standings() }
 
 func (s *Server) chartSource(site Standing) charts.Source {
-	return charts.Source{History: s.history, Site: site, Guide: s.guide(), Care: s.cfg.Care, HeardEnough: s.heardEnough()}
+	return charts.Source{
+		History: s.history, Site: site, Guide: s.guide(), Care: s.cfg.Care, HeardEnough: s.heardEnough(),
+		Unsent: s.knownUnsent(site.State == Rebuilding),
+	}
 }
 
 // heardEnough reports whether the roll call has had its chance, and the outboxes that it brought have come.

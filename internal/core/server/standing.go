@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/model/silence"
@@ -89,8 +90,5 @@ func (s *Server) shown(standing Standing) Standing {
 // silences is all that may hide a dose from a chart: silent phones, records that await review, and skipped writes.
 func (s *Server) silences(roll rollcall.Result) []silence.Silence {
 	all := append(s.roll.Silences(roll, s.checkpoints.LeftAt), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
-	if !s.working() {
-		all = append(all, s.history.SkippedDoses()...)
-	}
-	return all
+	return append(all, history.SkippedDoses(s.skippedWrites())...)
 }

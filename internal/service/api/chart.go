@@ -335,6 +335,9 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	if early := read.early(c.Entity); early != nil && (c.inUse() || c.leftSince(early.Since)) {
 		c.Early = early
 		doubt = c.narrow(doubt)
+		for _, part := range read {
+			doubt.Gaps = doubt.Gaps || part.Unsent
+		}
 	}
 	if c.Patient != nil {
 		if c.Patient.Doubt(doubt); c.Patient.AwaitsPhone() && !doubt.Held {

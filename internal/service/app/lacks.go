@@ -60,7 +60,8 @@ func (a *App) fetch(entities []event.Entity) {
 func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration) (final bool) {
 	last := a.answerOn(entity, engine)
 	// The site can fall short and be whole again between two syncs, so a doubt that no sync has shown may be over.
-	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsentThen != a.listed.unsent
+	passing := last.standing == rebuilding || last.standing != whole && last.site == whole || last.unsentThen != a.listed.unsent ||
+		last.unsent && a.listed.unsent == 0 // it was marked in a rebuild, when no list comes
 	final = last.standing != "" && !passing && a.listed.fresh() &&
 		!a.files().Card(entity).Owed && !a.files().Behind(entity)
 	if !final {
