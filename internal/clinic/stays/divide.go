@@ -183,30 +183,43 @@ func (c *Chart) arrivalsEndedBy(discharge *record.Record, arrivals record.Histor
 		return ended // that admission accounts for the discharge, so the arrival may be a return
 	}
 	// A stay that is typed up afterwards has a discharge that is dated before its arrival was typed.
-	atOneSitting := (next == named || previous == nil && c.opensChart(next)) && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
-	if ended == 0 && c.names.filed[next] == nil && c.typedAfter(discharge, next) && atOneSitting && !c.caredForSince(discharge, next) {
+	atOneSitting := ended == 0 && c.typedAfter(discharge, next) && discharge.Written()-next.Written() <= record.OnTime.Milliseconds()
+	if atOneSitting && c.names.filed[next] == nil && c.canOnlyEnd(discharge, next, previous) && !c.caredForSince(discharge, next) {
 		c.typedUp[discharge] = true
 		return 1
 	}
 	return ended
 }
 
-// opensChart reports whether an arrival was typed before any care.
-func (c *Chart) opensChart(arrival *record.Record) bool {
-	return !slices.ContainsFunc(c.history, func(r *record.Record) bool { return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) })
+// canOnlyEnd reports whether a discharge has no other stay to end than an arrival's. Care that was typed before that arrival
+// may be of a stay that nobody registered, and the app names the latest stay if it knows of no other for the date.
+func (c *Chart) canOnlyEnd(discharge, arrival, previous *record.Record) bool {
+	earlierCare := func(r *record.Record) bool {
+		return r.Stands() && showsPresence(r) && c.typedAfter(arrival, r) && (previous == nil || c.after(r, previous))
+	}
+	named := c.names.named(discharge) == arrival
+	if previous == nil {
+		return named || !slices.ContainsFunc(c.history, earlierCare)
+	}
+	return named && !slices.ContainsFunc(c.presencesSince(previous), earlierCare)
 }
 
 // caredForSince reports whether the chart already had the patient here after the time that a discharge gives, when that was
 // typed. An arrival with no date does not count, since it may only have been typed late.
 func (c *Chart) caredForSince(discharge, arrival *record.Record) bool {
+	return arrival.DoneEarlier() || slices.ContainsFunc(c.presencesSince(discharge), func(r *record.Record) bool {
+		return c.after(r, discharge) && !c.knew(r, discharge)
+	})
+}
+
+// presencesSince gives the first care that is dated after a discharge.
+func (c *Chart) presencesSince(discharge *record.Record) record.History {
 	if c.presences == nil {
 		c.presences = append(record.History{}, slices.DeleteFunc(c.history.Of(Kinds...), func(r *record.Record) bool { return !showsPresence(r) })...)
 		slices.SortFunc(c.presences, record.ByTimeOfCare)
 	}
 	later := sort.Search(len(c.presences), func(i int) bool { return c.presences[i].CareTime() > leftBy(discharge) })
-	return arrival.DoneEarlier() || slices.ContainsFunc(record.Head(c.presences[later:], record.LeastReach), func(r *record.Record) bool {
-		return c.after(r, discharge) && !c.knew(r, discharge)
-	})
+	return record.Head(c.presences[later:], record.LeastReach)
 }
 
 // surelyReturn reports whether the arrivals that follow a discharge are a return beyond doubt. They are if staff have said so,

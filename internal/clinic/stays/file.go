@@ -18,7 +18,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 	c := &Chart{
 		timing: newTiming(h, k), history: h, names: readNames(h, k),
 		placed: map[string]bool{}, bounds: map[*record.Record]int{}, stayOf: map[*record.Record]*Stay{}, unfiled: map[*record.Record]bool{},
-		backdatedAdmission: map[*record.Record]*record.Record{},
+		backdatedAdmission: map[*record.Record]*record.Record{}, gainsaid: map[*record.Record]bool{},
 	}
 	deaths := slices.DeleteFunc(h.Of(record.KindDischarge), func(r *record.Record) bool { return !Died(r) })
 	c.Death = k.InCareOrder(deaths).Last()
@@ -108,7 +108,7 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	}
 	// Whoever had not heard of the discharge could not have known that the patient might be back. And paperwork that gives
 	// a time of care after the discharge contradicts itself.
-	if end := periods[at].Discharge; end != nil && c.after(r, end) && (!c.knew(r, end) || showsPresence(r) && (r.DoneEarlier() || c.sinceUnseenReturn(r, periods))) {
+	if end := periods[at].Discharge; end != nil && c.after(r, end) && (!c.knew(r, end) || showsPresence(r) && (r.DoneEarlier() || c.sinceFiledReturn(r, periods))) {
 		at, _ = c.periodByTime(r, periods)
 		back := periods[at].arrivals
 		return at, !showsPresence(r) || c.followsDeath(r) || len(back) > 0 && c.knew(r, back[0]) && !c.knew(r, end)
@@ -116,10 +116,16 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	return at, sure || !showsPresence(r)
 }
 
-// sinceUnseenReturn reports whether a record was written when the patient was back, as staff have only since said.
-func (c *Chart) sinceUnseenReturn(r *record.Record, periods []*Stay) bool {
+// sinceFiledReturn reports whether a record was written when the patient was back, as staff have only since said.
+// If its author had seen that care and still called theirs paperwork, it notes that the two disagree.
+func (c *Chart) sinceFiledReturn(r *record.Record, periods []*Stay) bool {
 	back := periods[len(periods)-1].arrivals
-	return len(back) > 0 && c.names.filed[back[0]] != nil && r.CareTime() >= back[0].CareTime() && !c.knew(r, back[0])
+	if len(back) == 0 || c.names.filed[back[0]] == nil || r.CareTime() < back[0].CareTime() {
+		return false
+	}
+	seen := c.knew(r, back[0])
+	c.gainsaid[r] = seen && !c.typedAfter(r, c.names.filings[back[0].ID])
+	return !seen || c.gainsaid[r]
 }
 
 // periodByTime is periodOf for a record that names no stay.

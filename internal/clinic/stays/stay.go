@@ -77,11 +77,12 @@ type Chart struct {
 	bounds       map[*record.Record]int   // the period that each arrival begins, and each discharge ends
 	stayOf       map[*record.Record]*Stay // only for the records that are not in the last stay
 	unfiled      map[*record.Record]bool
+	gainsaid     map[*record.Record]bool // see sinceFiledReturn
 	disputes     []dispute
 	missingMoves record.History            // the last few whose bodies are not here
 	isSettled    func(*record.Record) bool // see settled
 	careTimes    []int64                   // see lastCareBefore
-	presences    record.History            // see caredForSince
+	presences    record.History            // see presencesSince
 	placed       map[string]bool           // the wristbands that have a registration, a move or a discharge
 
 	landmarked map[string]bool // see hasLandmark

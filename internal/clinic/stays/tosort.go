@@ -102,7 +102,7 @@ func (c *Chart) LastDischarge() *record.Record {
 
 // settled gives a test for the doubtful records that staff have dealt with, though no filing lists them. Acknowledging the
 // alert accepts the chart as it was shown. Any filing covers the vital signs that were written before it, unless a
-// wrong clock may have parted them from the care that it lists.
+// wrong clock may have parted them from the care that it lists, or their author said otherwise.
 func (c *Chart) settled() func(*record.Record) bool {
 	acks := slices.DeleteFunc(c.history.Of(record.KindAcknowledge), func(r *record.Record) bool {
 		return !strings.HasPrefix(r.Field("alert"), record.AlertStay+":")
@@ -112,7 +112,7 @@ func (c *Chart) settled() func(*record.Record) bool {
 		knew := func(ack *record.Record) bool { return c.knew(ack, r) }
 		followed := func(filing *record.Record) bool { return c.typedAfter(filing, r) }
 		return slices.ContainsFunc(record.Tail(acks, record.LeastReach), knew) ||
-			isVitals(r) && !r.Misdated() && slices.ContainsFunc(record.Tail(filings, record.LeastReach), followed)
+			isVitals(r) && !r.Misdated() && !c.gainsaid[r] && slices.ContainsFunc(record.Tail(filings, record.LeastReach), followed)
 	}
 }
 
