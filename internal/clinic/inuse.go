@@ -111,8 +111,10 @@ func (s Site) useOfUnit(key string) (use census.Use, err error) {
 		if u.InStock() || anyOpen(u.Alerts) {
 			use.Charts = u.Chains
 		}
-		if short, has := u.ShortLabel(); has && len(u.MaybeUsed) > 0 {
-			use.Charts = slices.Concat(u.Chains, s.Kin(short))
+		if len(u.MaybeUsed) > 0 {
+			for _, other := range u.OtherLabels() {
+				use.Charts = slices.Concat(use.Charts, s.Kin(other))
+			}
 		}
 	}
 	return use, err

@@ -10,7 +10,9 @@
 
 **Cost.** A site that records no receipts has a hazard for each transfusion.
 
-**The real bag** at first stayed in stock. The app's form now looks for the number among the units in stock, takes the one bag that fits, warns, and checks that bag (`charts.test.js`). An outside system has no form, so the bag's own fold now looks for uses of its number (`blood/shortlabel.go`). The bag then has an alert and a caution, and leaves `in_stock`, until the record is corrected or the alert acknowledged. The reverse, a code added to a number that was received without one, has only the patient's hazard.
+**The real bag** at first stayed in stock. The app's form now looks for the number among the units in stock, takes the one bag that fits, warns, and checks that bag (`charts.test.js`). An outside system has no form, so the bag's own fold now looks for uses of its number (`blood/otherlabels.go`). The bag then has an alert and a caution, and leaves `in_stock`, until the record is corrected or the alert acknowledged.
+
+**The reverse** is a code added to a number that was received without one. Nothing lists the charts that begin with a number, so the bag looks under the usual codes for its product: at most seven more reads, of charts that seldom exist. Another product's code is taken for another bag. Any other code still leaves only the patient's hazard, since finding it needs that new kind of volume, which was not built. `clinic/otherlabels_test.go` has both, the second as expected to fail.
 
 **What failed.** At first a phone that had been closed raised the hazard for a unit whose receipt it merely lacked. It now does so only if it has the whole unit, or the server lists it.
 

@@ -149,7 +149,7 @@ func (s Site) unit(b *bag) (*Unit, error) {
 	b.contents.raiseDisputes(in, b.key)
 	doubtfulLabels(in, b)
 	doubtfulTwins(in, u, b)
-	err := s.doubtShortLabel(in, u)
+	err := s.doubtOtherLabels(in, u)
 	in.RaiseTooLarge()
 	u.Alerts, _ = in.Worded()
 	u.bag, u.firstGiven = nil, nil // a list may keep the unit, and must not keep its records

@@ -134,7 +134,7 @@ func (b *board) stock() (keys []string) {
 	return keys
 }
 
-// touchBagsOf has the units folded again that a label may be short for.
+// touchBagsOf has the units folded again that a label may mean.
 func (b *board) touchBagsOf(label event.Entity) {
 	if record.TypeOf(label) != record.UnitType || !blood.IsLocal(label.Key) {
 		return
@@ -143,7 +143,7 @@ func (b *board) touchBagsOf(label event.Entity) {
 		if l.Unit == nil {
 			continue
 		}
-		if short, has := l.Unit.ShortLabel(); has && clinic.AreKin(short, label) {
+		if slices.ContainsFunc(l.Unit.OtherLabels(), func(other event.Entity) bool { return clinic.AreKin(other, label) }) {
 			b.stale[entity] = true
 		}
 	}

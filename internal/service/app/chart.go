@@ -101,8 +101,8 @@ func (a *App) unitChart(q Query) UnitChart {
 	u, _ := a.site().Blood().Unit(q.Key)
 	a.open.take(q.Key, u.Chains, u.Timeline)
 	a.open.related = append(a.open.related, u.PatientChains...)
-	if short, has := u.ShortLabel(); has {
-		a.open.related = append(a.open.related, a.files().Kin(short)...)
+	for _, other := range u.OtherLabels() {
+		a.open.related = append(a.open.related, a.files().Kin(other)...)
 	}
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)

@@ -186,8 +186,8 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 			continue
 		}
 		unit.Timeline = nil
-		if short, has := unit.ShortLabel(); has { // reading it has the row folded again when that gets a record
-			if _, err := site.Read(short); err != nil {
+		for _, other := range unit.OtherLabels() { // reading it has the row folded again when that gets a record
+			if _, err := site.Read(other); err != nil {
 				return nil, nil, err
 			}
 		}
