@@ -72,20 +72,31 @@ func (p *Prescription) readDosage(d gjson.Result) bool {
 	return p.addsNothing(record.Text(d.Get("text"))) && p.addsNothing(record.Text(d.Get("patientInstruction")))
 }
 
-// addsNothing reports whether an instruction's words only repeat what has been read. Any others may be a timing, as in
-// "1 g twice daily".
+// What an instruction may say of how and why a drug is given. None of it says when.
+var (
+	howAndWhy = spellings("give take administer inject infuse apply inhale swallow chew dissolve dilute diluted push slow slowly deep whole " +
+		"by via in mouth food water saline mild moderate severe breakthrough pain headache fever nausea vomiting agitation anxiety " +
+		"itching wheeze cough constipation seizure seizures bleeding infection sedation analgesia prophylaxis")
+	minutes = spellings("min mins minute minutes")
+)
+
+// addsNothing reports whether an instruction's words only repeat what has been read, or say how and why. Any others may be
+// a timing, as in "1 g twice daily".
 func (p *Prescription) addsNothing(text string) bool {
 	if _, unit, plain := words.Amount(text); plain && !strings.ContainsAny(unit, " /") {
 		return true
 	}
 	said := "once stat now single dose"
 	if p.Shape == AsNeeded {
-		said = "as needed required prn " + p.Indication
+		said = "as if when needed required necessary prn " + p.Indication
 	} else if p.Rate != "" {
-		said = "continuous at " + p.Rate
+		said = "continuous continuously run at " + p.Rate
 	}
-	known := spellings("give " + p.Drug + " " + said)
+	known := append(spellings(p.Drug+" "+said), howAndWhy...)
 	all := spellings(text)
+	if i := slices.Index(all, "over"); i >= 0 && i+2 < len(all) && slices.Contains(minutes, all[i+2]) {
+		all = slices.Delete(all, i, i+3) // "over 5 minutes"
+	}
 	for i, word := range all {
 		inAmount := words.Only(word, words.Digits) && slices.ContainsFunc(all[i+1:min(i+3, len(all))], isUnit) // "1-0-1" is a timing
 		if !inAmount && !isQualifier(word) && !slices.Contains(known, word) {
