@@ -50,11 +50,11 @@ func (v *View) Openers(of func(post.Topic) bool) (phones []event.PhoneID) {
 	return phones
 }
 
-// Unposted is the last position that any heard phone has saved, and does not post, or that a hub knows to be settled.
+// Unposted is the last position that any heard phone has saved, and does not post, or that any phone knows to be settled.
 // An app whose charts do not reach it was behind when the server went, and may lack a record on any chart.
 func (v *View) Unposted() event.Position {
 	last := v.unposted
-	if settled := v.cfg.Phone.Settled(); v.hub && last.Before(settled) {
+	if settled := v.cfg.Phone.Settled(); last.Before(settled) {
 		last = settled
 	}
 	for phone, h := range v.heard {
@@ -115,7 +115,7 @@ func (v *View) reportOn(phone event.PhoneID) wire.Heard {
 // neither for much longer than that phone's own word has been here.
 func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 	sent := min(time.Duration(news.Echo)*time.Millisecond, v.clock)
-	if p == v.uplink && v.unposted.Before(news.Unposted) {
+	if (p == v.uplink || v.hub) && v.unposted.Before(news.Unposted) {
 		v.unposted = news.Unposted
 	}
 	for _, o := range news.Outside {

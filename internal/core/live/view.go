@@ -31,7 +31,7 @@ type Phone interface {
 	OwnWrite(event.ID) (e event.Event, ok bool)
 	// LastSaved gives the last few writes that became safe, and the highest position of those before them.
 	LastSaved() (writes []event.Event, before event.Position)
-	// Settled is a position that the last server had long enough for every open app to reach.
+	// Settled is a position that a server had long enough for every open app to reach.
 	Settled() event.Position
 	// Outside gives the newest records from the API that the phone holds.
 	Outside() []event.Entry
@@ -120,7 +120,7 @@ type View struct {
 	pool     pool
 	heard    map[event.PhoneID]hearing
 	fetched  map[post.Topic]bool // the topics that a member has been asked for since the last trim
-	unposted event.Position      // the last that any hub has named; see Unposted
+	unposted event.Position      // the last that any peer has named; see Unposted
 	words    words
 	calls    []call
 	outside  map[post.Topic]event.Position

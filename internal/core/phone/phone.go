@@ -188,6 +188,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		return nil, err
 	}
 	p.loadAnchored()
+	p.loadSettled()
 	p.carried = carry.Open(st)
 	p.accessLog = openAccessLog(st)
 	p.charts = openCharts(st)

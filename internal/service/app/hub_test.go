@@ -24,7 +24,10 @@ import (
 type testHubs struct {
 	mu     sync.Mutex
 	byPort map[uint16]*phonehost.Host
+	disks  []*memstore.Store
 }
+
+const firstHubPort = 7000
 
 type pipeCaller struct{ pipe.End }
 
@@ -36,6 +39,23 @@ func (s *testSite) startHub(name, ward string) *phonehost.Host {
 	s.do(func(srv *server.Server) {
 		must(0, phone.Create(records, must(srv.Invite(name, ward, true)), rand.Reader))
 	})
+	s.hubs.disks = append(s.hubs.disks, records)
+	return s.runHub(len(s.hubs.disks) - 1)
+}
+
+// restartHub starts a hub again from its disk.
+func (s *testSite) restartHub(old *phonehost.Host) *phonehost.Host {
+	old.Close()
+	for port, host := range s.hubs.byPort {
+		if host == old {
+			return s.runHub(int(port - firstHubPort))
+		}
+	}
+	panic("it is no hub")
+}
+
+func (s *testSite) runHub(nth int) *phonehost.Host {
+	records, port := s.hubs.disks[nth], uint16(firstHubPort+nth)
 	host := phonehost.Start(must(phone.Open(records, phone.Config{})), phonehost.Config{
 		Store: records, Dial: s.dial, DialPeer: s.hubs.dial, PeerURLs: direct.URLs, Topics: topics.Of,
 	})
@@ -44,7 +64,6 @@ func (s *testSite) startHub(name, ward string) *phonehost.Host {
 	if s.hubs.byPort == nil {
 		s.hubs.byPort = map[uint16]*phonehost.Host{}
 	}
-	port := uint16(7000 + len(s.hubs.byPort))
 	s.hubs.byPort[port] = host
 	s.hubs.mu.Unlock()
 	host.Listening([]string{fmt.Sprint("127.0.0.1:", port), fmt.Sprintf("webrtc=%d/%s", port, strings.Repeat("A", 43))}, true)

@@ -138,11 +138,12 @@ func TestAnotherWardsPhoneThatHadOpenedTheChartMustBeHeard(t *testing.T) {
 }
 
 func TestADoseThatTheAPISavedAsTheServerDiedIsNotPlainlyDue(t *testing.T) {
-	loseServerAfterAnOutsideDose(t, false)
-	loseServerAfterAnOutsideDose(t, true)
+	loseServerAfterAnOutsideDose(t, 0)
+	loseServerAfterAnOutsideDose(t, 8*time.Second)
+	loseServerAfterAnOutsideDose(t, time.Minute)
 }
 
-func loseServerAfterAnOutsideDose(t *testing.T, twice bool) {
+func loseServerAfterAnOutsideDose(t *testing.T, replacementLasts time.Duration) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 		w.amal.write("P-2", "drug_order", morphineOrder)
@@ -150,17 +151,21 @@ func loseServerAfterAnOutsideDose(t *testing.T, twice bool) {
 		w.work(time.Minute)
 		radio.setReach(false)
 		w.write(patient("P-1"), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
-		if w.work(time.Second); twice {
+		if w.work(time.Second); replacementLasts != 0 {
 			w.replace()
-			w.work(time.Minute)
+			w.work(replacementLasts)
 		}
 		w.stop()
 		radio.setReach(true)
 		w.work(time.Minute)
 		w.bea.wantDue(drugs.DueUnknown)
 		w.bea.wantOnBoard(0, 1)
-		if w.amal.wantDue(drugs.DueYes).Orders[0].LastDose == 0 || w.bea.chartOf("P-2").Orders[0].DueState != drugs.DueYes {
-			t.Error("the phone that has the dose does not show it, or another chart is in doubt")
+		if w.amal.wantDue(drugs.DueYes).Orders[0].LastDose == 0 {
+			t.Error("the phone that has the dose does not show it")
+		}
+		// An app that has been behind for a minute may lack a record on any chart.
+		if got := w.bea.chartOf("P-2").Orders[0].DueState; (got == drugs.DueYes) != (replacementLasts < time.Minute) {
+			t.Errorf("with a replacement that lasted %v, another chart's dose is %q", replacementLasts, got)
 		}
 	})
 }

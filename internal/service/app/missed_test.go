@@ -1,0 +1,71 @@
+package app
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/drugs"
+)
+
+// Bea's app is closed while another ward's phone saves a dose and is switched off. Nobody writes after that.
+func TestAnAppDoubtsASavedDoseThatItMissed(t *testing.T) {
+	restartServer := func(w *darkWard) {
+		w.stop()
+		w.start()
+		w.amal.use(time.Minute, onScreen)
+	}
+	restartPhones := func(w *darkWard) {
+		w.stop()
+		w.reopen(&w.amal)
+		w.hub = w.restartHub(w.hub)
+	}
+	for name, story := range map[string]struct {
+		hubWasOff bool
+		then      func(*darkWard)
+	}{
+		"the server restarts": {then: restartServer},
+		"the server is replaced": {then: func(w *darkWard) {
+			w.replace()
+			w.amal.use(2*time.Minute, onScreen)
+		}},
+		"every phone restarts":  {then: restartPhones},
+		"the hub missed it too": {hubWasOff: true, then: restartPhones},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWard(t, func(_ *testing.T, w *darkWard) {
+				chen, dina := w.enrol("chen", "theatre"), w.enrol("dina", "theatre")
+				w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
+				w.amal.write("P-2", "drug_order", morphineOrder)
+				w.work(time.Minute)
+				if w.bea.Close(); story.hubWasOff {
+					w.hub.Close()
+				}
+				chen.write("P-1", "drug_dose", morphineDose)
+				useAll(2*time.Minute, w.amal, chen, dina)
+				chen.Close()
+				story.then(w)
+				dina.Close()
+				w.stop()
+				w.reopen(&w.bea)
+				w.work(time.Minute)
+				w.bea.wantDue(drugs.DueUnknown)
+				w.bea.wantOnBoard(0, 1)
+				if w.amal.chartOf("P-2").Orders[0].UnknownWhy == drugs.WhyOffline {
+					w.t.Error("the app that was open takes itself to be behind")
+				}
+			})
+		})
+	}
+}
+
+func TestANewTermPutsNothingInDoubtOnAnAppThatMissedNothing(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.bea.Close()
+		w.replace()
+		w.amal.use(2*time.Minute, onScreen)
+		w.stop()
+		w.reopen(&w.bea)
+		w.work(time.Minute)
+		w.bea.wantDue(drugs.DueYes)
+	})
+}
