@@ -71,7 +71,7 @@ func (sum Summary) Concerns(s silence.Silence) bool {
 	wasThere := sum.InWard(s.Ward) || a.Left[stays.WardKey(s.Ward)] > s.Knew-record.CloseCare.Milliseconds()
 	opened := func(chain event.Entity) bool { return s.Opened.Has(uint32(topics.Doses(chain))) }
 	return s.Ward == "" || wasThere || a.Anyone || a.AttendedBy(s.Phone, s.Knew) ||
-		s.Opened != silence.Opened{} && slices.ContainsFunc(sum.Chains, opened)
+		s.Opened != "" && slices.ContainsFunc(sum.Chains, opened)
 }
 
 // Doubted gives the summary's drugs, allowing for what its holder may lack.

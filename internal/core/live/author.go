@@ -75,7 +75,7 @@ func (v *View) postOwnWrites() {
 		if a.withheld {
 			before = never
 		}
-		if said := v.words.latest(v.cfg.Self); v.uplink != nil && (!wasDone || said != nil && said.Opened != v.cfg.Phone.Opened()) {
+		if said := v.words.latest(v.cfg.Self); v.uplink != nil && (!wasDone || said != nil && said.Visit != v.cfg.Phone.Visit()) {
 			v.uplink.feed.owesHeard = true
 		}
 		v.heard[v.cfg.Self] = hearing{at: v.clock, unposted: before, posted: slices.Clone(a.posted)}

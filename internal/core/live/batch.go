@@ -182,10 +182,10 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 		news.Yours = new(v.reportOn(p.Phone))
 	}
 	if batch.Current = v.current(p); batch.Current && f.owesHeard {
-		news.Unposted, news.Outside = v.Unposted(), v.outsideFor(p)
+		news.Unposted, news.Outside, news.Visitors = v.Unposted(), v.outsideFor(p), v.listsFor(p)
 		news.Heard, news.Echo, f.owesHeard = v.heardFor(p), (v.clock + p.offset).Milliseconds(), false
 	}
-	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard)+len(news.Outside) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
+	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard)+len(news.Outside)+len(news.Visitors) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
 		batch.News = p.out.news.Compress(pack.Encode(news))
 	}
 	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now

@@ -39,17 +39,6 @@ func (v *View) Heard(phone event.PhoneID) (_ Heard, ok bool) {
 	return Heard{Ago: v.clock - h.at, Unposted: h.unposted}, ok
 }
 
-// Openers gives the phones that had lately opened some chart of another ward, when they were last heard.
-func (v *View) Openers(of func(post.Topic) bool) (phones []event.PhoneID) {
-	for phone := range v.words.of {
-		if w := v.words.latest(phone); slices.ContainsFunc(w.Opened[:], func(chart uint32) bool { return chart != 0 && of(post.Topic(chart)) }) {
-			phones = append(phones, phone)
-		}
-	}
-	slices.Sort(phones)
-	return phones
-}
-
 // Unposted is the last position that any heard phone has saved, and does not post, or that any phone knows to be settled.
 // An app whose charts do not reach it was behind when the server went, and may lack a record on any chart.
 func (v *View) Unposted() event.Position {
@@ -74,8 +63,12 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 	case p.feed.all:
 		phones = slices.Sorted(maps.Keys(v.heard))
 	default:
-		openers := v.Openers(func(topic post.Topic) bool { return p.feed.topics[topic] })
-		phones, detailed = slices.Concat(phones, openers), false
+		phones, detailed = slices.Clone(phones), false
+		for _, visitor := range v.Visitors() {
+			if visitor.Opened.HasAny(func(chart uint32) bool { return p.feed.topics[post.Topic(chart)] }) {
+				phones = append(phones, visitor.Phone)
+			}
+		}
 	}
 	v.signWord()
 	sparing := v.congested && !slices.ContainsFunc(v.calls, func(c call) bool { return c.from == p })
@@ -118,6 +111,7 @@ func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 	if (p == v.uplink || v.hub) && v.unposted.Before(news.Unposted) {
 		v.unposted = news.Unposted
 	}
+	v.takeLists(p, news.Visitors)
 	for _, o := range news.Outside {
 		v.noteOutside(o)
 	}

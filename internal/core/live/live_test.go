@@ -185,9 +185,11 @@ func TestTwoFullTopicsThatWereTrimmedApartCostLittleToCompare(t *testing.T) {
 	}
 }
 
-func (*bench) Settled() event.Position    { return event.Position{} }
-func (*bench) Outside() []event.Entry     { return nil }
-func (*bench) Opened() (_ silence.Opened) { return }
+func (*bench) Settled() event.Position  { return event.Position{} }
+func (*bench) Outside() []event.Entry   { return nil }
+func (*bench) Visit() (_ silence.Visit) { return }
+
+func (*bench) ListedVisitors() []wire.Visitors { return nil }
 
 func TestACongestedHubLetsDosesTrickleThrough(t *testing.T) {
 	b := newBench(t)

@@ -35,8 +35,10 @@ type Phone interface {
 	Settled() event.Position
 	// Outside gives the newest records from the API that the phone holds.
 	Outside() []event.Entry
-	// Opened is the charts of other wards that its app has lately shown.
-	Opened() silence.Opened
+	// Visit names the charts of other wards that its app has lately shown.
+	Visit() silence.Visit
+	// ListedVisitors gives the lists that servers have sent it.
+	ListedVisitors() []wire.Visitors
 }
 
 // A Link numbers one connection to another phone.
@@ -123,6 +125,7 @@ type View struct {
 	unposted event.Position      // the last that any peer has named; see Unposted
 	words    words
 	calls    []call
+	listed   []wire.Visitors // see ListedVisitors
 	outside  map[post.Topic]event.Position
 	searched bool // the phone has added its own to those, since it last had a server
 	author   author
@@ -164,7 +167,7 @@ func (v *View) Clear() {
 	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}
 	v.unposted, v.outside, v.searched = event.Position{}, map[post.Topic]event.Position{}, false
 	v.words = words{of: map[event.PhoneID][]*word{}, owed: map[post.Topic]map[event.ID]bool{}, signed: v.words.signed}
-	v.author, v.hub, v.uplink, v.keepUntil = author{}, false, nil, 0
+	v.author, v.hub, v.uplink, v.keepUntil, v.listed = author{}, false, nil, 0, nil
 	for _, p := range v.peers {
 		p.feed, p.watch = feed{}, nil
 	}

@@ -226,6 +226,7 @@ func (p *peer) unpackNews(packed []byte) (*wire.PostsNews, error) {
 
 func validNews(n *wire.PostsNews) bool {
 	return max(len(n.Done), len(n.Cut)) <= wire.MaxTopics && validDigests(n.Fetch) && len(n.Heard) <= wire.MaxHeard && len(n.Outside) <= wire.MaxOutside &&
+		len(n.Visitors) <= wire.MaxVisitorLists &&
 		!slices.ContainsFunc(n.Heard, func(h wire.Heard) bool { return !validHeard(h) }) && (n.Yours == nil || validHeard(*n.Yours))
 }
 

@@ -51,10 +51,10 @@ func (v *View) signWord() {
 	saved, unposted := v.cfg.Phone.LastSaved()
 	calls, asked := v.callsToAnswer()
 	next := post.Word{Phone: v.cfg.Self, Boot: v.cfg.Boot, Calls: calls, Unposted: unposted, Listed: v.listOwn(saved, asked)}
-	next.Opened = v.cfg.Phone.Opened()
+	next.Visit = v.cfg.Phone.Visit()
 	last := v.words.latest(v.cfg.Self)
 	if last != nil && v.clock-last.came < signEvery && last.Unposted == unposted && slices.Equal(last.Listed, next.Listed) &&
-		last.Opened == next.Opened && (len(next.Calls) == 0 || slices.Equal(last.Calls, next.Calls)) {
+		last.Visit == next.Visit && (len(next.Calls) == 0 || slices.Equal(last.Calls, next.Calls)) {
 		return
 	}
 	v.words.signed++

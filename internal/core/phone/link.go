@@ -259,6 +259,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.pocket.newsAt = now.Mono
 	case *wire.Presence:
 		p.link.farewell = *m == p.link.presence
+	case *wire.Visitors:
+		p.onVisitors(m)
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

@@ -105,6 +105,7 @@ type Phone struct {
 	charts      *charts
 	remnants    remnants
 	settled     settled
+	visitors    []wire.Visitors
 	recall      recall
 	accessLog   accessLog
 	role        role
@@ -209,6 +210,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.siteClock = loadSiteClock(st)
 	_ = pack.Load(st, agreedKey, &p.agreed)               // most phones have none
 	_ = pack.Load(st, acquaintancesKey, &p.acquaintances) // if they are lost, the phone starts afresh
+	_ = pack.Load(st, visitorsKey, &p.visitors)           // other phones have them too
 	p.startBoot(next.Boot)
 	if cfg.CopiedWhileRunning {
 		p.disownLastBoot()

@@ -23,13 +23,26 @@ func (p *Phone) SetShown(shown bool) { p.presence.hidden = !shown }
 // SetOpened says which charts of other wards staff may be about to record a dose on.
 func (p *Phone) SetOpened(charts silence.Opened) { p.presence.opened = charts }
 
-func (m meshed) Opened() silence.Opened { return m.p.presence.opened }
+// Visit is empty once the phone is stopping, which ends its visits.
+func (m meshed) Visit() silence.Visit {
+	use := m.p.presence
+	if use.opened == "" || use.leaving {
+		return silence.Visit{}
+	}
+	return silence.Visit{Opened: use.opened, PutAway: use.hidden || use.screenOff}
+}
 
 // Leave says that the phone is about to stop, and will be given no more writes.
 func (p *Phone) Leave() { p.presence.leaving = true }
 
-// HasLeft reports whether the server has had the phone's last word, or cannot be given it.
-func (p *Phone) HasLeft() bool { return p.link == nil || !p.link.welcomed || p.link.farewell }
+// HasLeft reports whether the server has had the phone's last word, or cannot be given it. A hub does not answer
+// a visitor's last word, so that gets all the time that the host allows.
+func (p *Phone) HasLeft() bool {
+	if p.link != nil && p.link.welcomed {
+		return p.link.farewell
+	}
+	return p.presence.opened == "" || !p.mesh.View().InTouch()
+}
 
 func (p *Phone) stance() wire.Stance {
 	local, _, _ := p.outbox.writes.counts()

@@ -42,6 +42,7 @@ type RollCall struct {
 
 	attendances clients.Notes[*clients.Client, attendance]
 	outage      outage
+	visitors    visitors
 	goneHome    map[event.PhoneID]bool // nil until leftInServersOutage needs it
 	origin      int64                  // see siteTime
 }

@@ -231,6 +231,7 @@ func (s *Server) watchSessions() {
 	}
 	s.watched = s.now.Mono
 	s.roll.WatchSilences()
+	s.roll.TellVisitors(s.sendNow)
 	records := s.roster.Vector().Len()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		if c := s.sessions[conn]; s.now.Mono-c.LastHeard > silenceLimit && s.cfg.Rehearsal == nil {

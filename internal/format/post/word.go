@@ -26,7 +26,7 @@ type Word struct {
 	// Unposted is the last position of its writes that a server has made safe, and that it does not post.
 	Unposted event.Position
 	Listed   []Listed // its newest records of care
-	Opened   silence.Opened
+	Visit    silence.Visit
 }
 
 // Listed names one post on one topic.

@@ -85,9 +85,11 @@ type PostsNews struct {
 	// it, so a delay on the way cannot make a phone seem to have been heard later than it was.
 	Echo  int64
 	Heard []Heard
-	// Unposted is the last of that position among all the phones that the sender has heard, of any ward.
+	// Unposted is the last of that position among all the phones that the sender has heard, of any ward, or a later
+	// one that some phone saw the history reach.
 	Unposted event.Position
 	Outside  []Outside
+	Visitors []Visitors
 }
 
 // Outside says that a server had a record from the API, which nobody can post.

@@ -2,11 +2,7 @@
 // server's own readers and every app go by the same list.
 package silence
 
-import (
-	"slices"
-
-	"lifeboat/internal/model/event"
-)
+import "lifeboat/internal/model/event"
 
 // A Silence is one phone that has not been heard, or several. Its times are the site's, in Unix milliseconds.
 type Silence struct {
@@ -21,12 +17,6 @@ type Silence struct {
 	Held   event.Entity
 	Opened Opened
 }
-
-// Opened is the last few charts of other wards that a phone has lately shown, each as the topic of its doses. The rest are zero.
-type Opened [4]uint32
-
-// Has reports whether a chart is one of them.
-func (o Opened) Has(chart uint32) bool { return chart != 0 && slices.Contains(o[:], chart) }
 
 // AnyChart is held if the charts that await review are too many to name, or are not known.
 var AnyChart = event.Entity{Key: "*"}

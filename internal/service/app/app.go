@@ -75,8 +75,8 @@ type App struct {
 	others       otherWards
 	answers      map[event.Entity]*answer // the server's word on the charts that were asked for
 	open         opened
-	visits       []visit // the oldest first
-	version      int     // changes whenever a screen may have to
+	visits       visits
+	version      int // changes whenever a screen may have to
 	pace         pace
 	listed       listed
 	behind       behind
@@ -94,6 +94,7 @@ type App struct {
 func Open(cfg Config) (*App, error) {
 	cache := usableCache(cfg.Cache)
 	a := &App{cfg: cfg, cache: cache, board: loadBoard(cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
+	a.visits = loadVisits(cache)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {
@@ -110,6 +111,7 @@ func (a *App) start() error {
 	if err != nil {
 		return err
 	}
+	p.SetOpened(a.visits.opened())
 	a.pace.asOf = p.Status().AsOf
 	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
 	a.void = p.Roster().Void()

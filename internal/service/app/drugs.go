@@ -47,9 +47,14 @@ func (a *App) drugsOnLine(s clinic.Summary) drugs.Brief {
 	return s.Doubted(doubt)
 }
 
-// silences is the last server's word on who may hold doses, less this phone and those that a hub has heard since.
+// silences is the last server's word on who may hold doses, and the visitors who have long been gone in this outage.
+// It leaves out this phone, and those that a hub has heard since.
 func (a *App) silences(engine phone.Status) []silence.Silence {
-	return slices.DeleteFunc(slices.Clone(a.assurance(engine).Silences), func(s silence.Silence) (heard bool) {
+	var visitors []silence.Silence
+	if !serving(engine) {
+		visitors = slices.DeleteFunc(a.openers(), func(s silence.Silence) bool { return !longGone(s) })
+	}
+	return slices.DeleteFunc(slices.Concat(a.assurance(engine).Silences, visitors), func(s silence.Silence) (heard bool) {
 		if s.Phone == 0 {
 			return false
 		}

@@ -67,7 +67,12 @@ func (a *App) subscribe() {
 			}
 		}
 	}
-	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards)), a.visitorsOf(slices.Collect(maps.Keys(charts)))) {
+	chains := slices.Collect(maps.Keys(charts))
+	visitors := a.visitorsOf(chains)
+	for _, s := range a.openersOf(chains) { // one that is long gone may come back
+		visitors = append(visitors, s.Phone)
+	}
+	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards)), visitors) {
 		sub.Phones = append(sub.Phones, member.Phone)
 		sub.Topics = append(sub.Topics, topics.TriagesBy(member.Phone))
 	}

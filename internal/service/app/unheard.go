@@ -117,23 +117,6 @@ func (a *App) wardsOf(chains []event.Entity) (wards []string) {
 	return wards
 }
 
-// visitorsOf gives the phones, of any ward, that have lately recorded care of a patient on the board, or opened their chart.
-func (a *App) visitorsOf(chains []event.Entity) (phones []event.PhoneID) {
-	siteNow, doses := a.siteNow(), map[post.Topic]bool{}
-	for _, chain := range chains {
-		doses[topics.Doses(chain)] = true
-		if p := a.board.Lines[chain].Patient; p != nil {
-			for phone := range p.Attendants.Phones {
-				if p.Attendants.AttendedBy(phone, siteNow) {
-					phones = append(phones, phone)
-				}
-			}
-		}
-	}
-	a.view(func(v *live.View) { phones = append(phones, v.Openers(func(t post.Topic) bool { return doses[t] })...) })
-	return phones
-}
-
 // staffOf gives the other devices that serve some wards, and some visitors. A phone of no ward serves them all, and any phone may serve a ward
 // that has none.
 func (a *App) staffOf(wards []string, visitors []event.PhoneID) (staff []roster.Member) {

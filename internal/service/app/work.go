@@ -56,7 +56,8 @@ func (a *App) Work(on Occasion) (Status, error) {
 	defer a.working.Unlock()
 	a.mu.Lock()
 	status, save, err := a.work(on)
-	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || save
+	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || a.visits.unsynced || save
+	a.visits.unsynced = false
 	cache := a.cache
 	a.mu.Unlock()
 	if save {
@@ -72,7 +73,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	until := time.Now().Add(stint)
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
 		p.SetShown(on.Visible)
-		p.SetOpened(a.visited())
+		p.SetOpened(a.visits.opened())
 	})
 	engine := a.host.Status()
 	if engine.Self.Revoked {

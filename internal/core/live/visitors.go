@@ -1,0 +1,83 @@
+package live
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
+)
+
+// A phone that has opened another ward's chart may give a dose on it. Its own word says so. If it has given none in this
+// outage, the last server's list does.
+
+// A Visitor is such a phone, by its own last word.
+type Visitor struct {
+	Phone  event.PhoneID
+	Opened silence.Opened
+	Ago    time.Duration // since it was heard
+}
+
+// Visitors leaves out the phones that were put away, once their visits have lapsed.
+func (v *View) Visitors() (all []Visitor) {
+	for phone := range v.words.of {
+		w := v.words.latest(phone)
+		if w.Visit.Opened == "" {
+			continue
+		}
+		ago := v.clock - cmp.Or(v.heard[phone].at, w.came)
+		if !w.Visit.PutAway || ago < silence.OpenedFor {
+			all = append(all, Visitor{Phone: phone, Opened: w.Visit.Opened, Ago: ago})
+		}
+	}
+	slices.SortFunc(all, func(a, b Visitor) int { return cmp.Compare(a.Phone, b.Phone) })
+	return all
+}
+
+// ListedVisitors gives the last servers' newest lists, as far as the phones in touch have them.
+func (v *View) ListedVisitors() []wire.Visitors {
+	v.listed = NewestLists(v.listed, v.cfg.Phone.ListedVisitors()...)
+	return v.listed
+}
+
+// NewestLists keeps the newest list of each of the last few terms, in order. It changes none of its arguments.
+func NewestLists(kept []wire.Visitors, more ...wire.Visitors) []wire.Visitors {
+	for _, list := range more {
+		if !hasList(kept, list) {
+			kept = append(slices.DeleteFunc(slices.Clone(kept), func(k wire.Visitors) bool { return k.Term == list.Term }), list)
+			slices.SortFunc(kept, func(a, b wire.Visitors) int { return cmp.Compare(a.Term, b.Term) })
+		}
+	}
+	return kept[max(len(kept)-wire.MaxVisitorLists, 0):]
+}
+
+// hasList reports whether a list, or a newer one of its term, is among some.
+func hasList(all []wire.Visitors, list wire.Visitors) bool {
+	return slices.ContainsFunc(all, func(k wire.Visitors) bool { return k.Term == list.Term && k.Number >= list.Number })
+}
+
+func (v *View) takeLists(from *peer, lists []wire.Visitors) {
+	from.feed.hasLists = NewestLists(from.feed.hasLists, lists...)
+	for _, list := range lists {
+		if hasList(v.ListedVisitors(), list) {
+			continue
+		}
+		v.listed = NewestLists(v.listed, list)
+		for _, p := range v.peers {
+			p.feed.owesHeard = p.feed.owesHeard || p.feed.started
+		}
+	}
+}
+
+// listsFor gives those that a peer is not known to have.
+func (v *View) listsFor(p *peer) (lists []wire.Visitors) {
+	for _, list := range v.ListedVisitors() {
+		if !hasList(p.feed.hasLists, list) {
+			lists = append(lists, list)
+		}
+	}
+	p.feed.hasLists = v.listed
+	return lists
+}
