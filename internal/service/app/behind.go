@@ -173,7 +173,9 @@ func (a *App) takeChart(chart phone.Chart) {
 	a.behind.settled = false
 	a.behind.fetching = a.behind.fetching && !chart.Batched
 	a.saving.unsaved = true
-	a.saving.fetched += len(chart.Entries)
+	if a.saving.fetched += len(chart.Entries); a.saving.fetched < manyFetched {
+		a.files().StoreFetched(chart)
+	}
 	if asked := a.answers[chart.Entity]; asked != nil && chart.Recent > 0 {
 		asked.standing = chart.Standing
 		asked.mayLack, asked.unsent, asked.unsentThen = chart.MayLack, chart.Unsent, a.listed.unsent

@@ -56,6 +56,7 @@ type UnitChart struct {
 }
 
 func (a *App) chart(q Query) Chart {
+	a.fileIfJustStarted()
 	if a.open.patient == nil || a.open.key != q.Key {
 		p, _ := a.site().Patient(q.Key) // reading the chart cache cannot fail
 		a.open.take(q.Key, p.Chains, p.Timeline)

@@ -97,7 +97,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	}
 	a.keepInTouch(on, engine)
 	a.keepSubscribed(engine)
-	a.file(until, func(it runstore.Item) bool { return it.Span.Len() <= smallItem })
+	a.file(until, isSmall)
 	if on.Focus != nil {
 		a.fetch(a.open.entities)
 		unread := a.fileFor(until, a.open.entities)
@@ -187,6 +187,15 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 	}
 }
 
+func isSmall(it runstore.Item) bool { return it.Span.Len() <= smallItem }
+
+// fileIfJustStarted gives a chart that is opened before the first Work what the last save left out.
+func (a *App) fileIfJustStarted() {
+	if a.pace.synced.IsZero() && !a.host.Status().Self.Revoked {
+		a.file(time.Now().Add(10*stint), isSmall)
+	}
+}
+
 // fileFor is file for the items that could have something of some charts. The list speaks for those that it covers.
 func (a *App) fileFor(until time.Time, charts []event.Entity) (unread bool) {
 	list, _ := a.files().List()
@@ -213,6 +222,9 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 			}
 		}
 	})
+	if a.pace.unread == 0 && a.files().RefileFetched(now()) {
+		a.saving.unsaved = true
+	}
 	return unread
 }
 

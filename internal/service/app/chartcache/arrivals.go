@@ -23,6 +23,8 @@ type arrival struct {
 // arrivals counts those since the last save.
 type arrivals struct {
 	stored   int
+	fetched  int // charts; see fetched.go
+	unfiled  int // the first so many of those are from before this start
 	unsynced bool
 }
 
@@ -33,7 +35,8 @@ func NeededAtOpen(key string) bool { return !strings.HasPrefix(key, chartPrefix)
 
 func (c *Cache) storeArrival(a arrival) {
 	c.store.Put(arrivalKey(c.arrivals.stored), pack.Record(a))
-	c.arrivals = arrivals{stored: c.arrivals.stored + 1, unsynced: true}
+	c.arrivals.stored++
+	c.arrivals.unsynced = true
 }
 
 // TakeUnsynced reports whether records have arrived since it was last called. The store should then be synced.
@@ -49,8 +52,11 @@ func (c *Cache) Resume(self event.PhoneID, now int64) {
 		var n int
 		if _, err := fmt.Sscanf(key, arrivalPrefix+"%d", &n); err == nil {
 			c.arrivals.stored = max(c.arrivals.stored, n+1)
+		} else if _, err := fmt.Sscanf(key, fetchedPrefix+"%d", &n); err == nil {
+			c.arrivals.fetched = max(c.arrivals.fetched, n+1)
 		}
 	}
+	c.arrivals.unfiled = c.arrivals.fetched
 	for n := range c.arrivals.stored {
 		var a arrival
 		if pack.Load(c.store, arrivalKey(n), &a) != nil {
@@ -71,5 +77,8 @@ func (c *Cache) dropArrivals() {
 	for n := range c.arrivals.stored {
 		c.store.Delete(arrivalKey(n))
 	}
-	c.arrivals.stored = 0
+	for n := c.arrivals.unfiled; n < c.arrivals.fetched; n++ {
+		c.store.Delete(fetchedKey(n))
+	}
+	c.arrivals.stored, c.arrivals.fetched = 0, c.arrivals.unfiled
 }
