@@ -38,9 +38,9 @@ type feed struct {
 	owesAnswer, owesHeard, owesYours bool
 
 	// These are what it has been sent of each.
-	toldWords   map[event.PhoneID]*word
-	toldOutside map[post.Topic]event.Position
-	hasLists    []wire.Visitors
+	toldWords  map[event.PhoneID]*word
+	hasOutside map[wire.Outside]bool
+	hasLists   []wire.Visitors
 
 	sentAt     time.Duration // when it was last sent a batch
 	slotAt     time.Duration // when its next batch is due; zero while nothing waits

@@ -113,6 +113,7 @@ func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 	}
 	v.takeLists(p, news.Visitors)
 	for _, o := range news.Outside {
+		p.feed.learnsOutside(o)
 		v.noteOutside(o)
 	}
 	for _, report := range news.Heard {

@@ -126,7 +126,8 @@ type View struct {
 	words    words
 	calls    []call
 	listed   []wire.Visitors // see ListedVisitors
-	outside  map[post.Topic]event.Position
+	outside  map[post.Topic][]wire.Outside
+	outsides int  // how many that holds
 	searched bool // the phone has added its own to those, since it last had a server
 	author   author
 	screens  screens
@@ -165,7 +166,7 @@ func (v *View) TopicsOf(e *event.Event) []post.Topic {
 // Clear forgets every post and subscription.
 func (v *View) Clear() {
 	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}
-	v.unposted, v.outside, v.searched = event.Position{}, map[post.Topic]event.Position{}, false
+	v.unposted, v.outside, v.outsides, v.searched = event.Position{}, map[post.Topic][]wire.Outside{}, 0, false
 	v.words = words{of: map[event.PhoneID][]*word{}, owed: map[post.Topic]map[event.ID]bool{}, signed: v.words.signed}
 	v.author, v.hub, v.uplink, v.keepUntil, v.listed = author{}, false, nil, 0, nil
 	for _, p := range v.peers {

@@ -7,13 +7,17 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// No phone can post a record from the API. But one that holds it can say that it exists.
+// No phone can post a record from the API, or one whose author has been switched off. But one that holds it can say that it exists.
 
 // outsideEntries is how many of the newest entries are searched for those. It is over half a minute's at a busy site.
 const outsideEntries = 2048
 
-// Outside gives the API's records among the last that the phone holds.
+// Outside gives the API's records among the last that the phone holds, and any that it keeps and that Settled does not
+// speak for. Every open app holds the latter, so to spare the air only their keepers name them.
 func (m meshed) Outside() (outside []event.Entry) {
+	needless := func(e event.Entry) bool {
+		return e.ID.Phone != 0 && (!m.Settled().Before(e.Position) || !m.p.state.Duty.Has(e.Position))
+	}
 	items := slices.Clone(m.p.runStore.Items())
 	slices.SortStableFunc(items, func(a, b runstore.Item) int { return b.Span.Last().Compare(a.Span.Last()) })
 	room := outsideEntries
@@ -23,7 +27,7 @@ func (m meshed) Outside() (outside []event.Entry) {
 		}
 		room -= it.Span.Len()
 		entries, _ := m.p.Read(it) // what cannot be read here is left to the other phones that hold it
-		outside = append(outside, slices.DeleteFunc(entries, func(e event.Entry) bool { return e.ID.Phone != 0 })...)
+		outside = append(outside, slices.DeleteFunc(entries, needless)...)
 	}
 	return outside
 }

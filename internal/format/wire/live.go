@@ -92,11 +92,12 @@ type PostsNews struct {
 	Visitors []Visitors
 }
 
-// Outside says that a server had a record from the API, which nobody can post.
+// Outside says that a server had a record which there may be nobody to post.
 type Outside struct {
 	_        struct{} `cbor:",toarray"`
 	Topic    post.Topic
-	Position event.Position // of the topic's last
+	Position event.Position // of its author's last on the topic
+	ID       event.ID
 }
 
 // Heard says that the sender has had all that a phone had posted by some moment.

@@ -69,3 +69,22 @@ func TestANewTermPutsNothingInDoubtOnAnAppThatMissedNothing(t *testing.T) {
 		w.bea.wantDue(drugs.DueYes)
 	})
 }
+
+// The server dies too soon for any phone to say that every open app should have the dose.
+func TestADoseThatWasSavedJustBeforeItsPhoneAndTheServerWentIsNotPlainlyDue(t *testing.T) {
+	for _, lasted := range []time.Duration{0, 5 * time.Second, 10 * time.Second, 20 * time.Second} {
+		withVisitor(t, lasted.String(), func(w *visitedWard) {
+			beas := w.fitWiFi(&w.bea)
+			w.workAll(time.Minute)
+			beas.setReach(false)
+			w.chen.write("P-1", "drug_dose", morphineDose)
+			w.workAll(time.Second)
+			w.chen.Close()
+			w.amal.write("P-1", "drug_dose", cefazolinDose) // which is posted, and must not hide the other
+			w.work(time.Second + lasted)
+			w.stop()
+			beas.setReach(true)
+			w.wantDoubt(true)
+		})
+	}
+}

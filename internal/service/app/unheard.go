@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -76,13 +77,17 @@ func (a *App) blindSpotOf(chains []event.Entity, engine phone.Status) (b blindSp
 	return b
 }
 
-// lacksOutside reports whether another phone holds a record of a chart from the API, which this app has not got.
+// lacksOutside reports whether another phone holds one of a chart's last saved records, which this app has not got.
 func (a *App) lacksOutside(chain event.Entity) bool {
-	return slices.ContainsFunc(topics.Care(chain), func(topic post.Topic) bool {
-		var at event.Position
-		a.view(func(v *live.View) { at = v.Outside(topic) })
-		has := func(e event.Entry) bool { return e.Position == at && e.Body != nil }
-		return at.Seq != 0 && !a.files().HasPassed(at) && !slices.ContainsFunc(a.files().History(chain), has)
+	var named []wire.Outside
+	a.view(func(v *live.View) {
+		for _, topic := range topics.Care(chain) {
+			named = append(named, v.Outside(topic)...)
+		}
+	})
+	return slices.ContainsFunc(named, func(o wire.Outside) bool {
+		has := func(e event.Entry) bool { return e.ID == o.ID && e.Body != nil }
+		return !a.files().HasPassed(o.Position) && !slices.ContainsFunc(a.files().History(chain), has)
 	})
 }
 
