@@ -27,6 +27,7 @@ const (
 type pace struct {
 	synced time.Time
 	unread int           // entries
+	filed  bool          // the engine's runs have been looked at since this start
 	lacks  phrase.Phrase // as the screens were last told
 	copied int           // writes of the outbox, likewise
 	// subscribed is the app's version when the engine was last told which topics the screens rest on.
@@ -191,7 +192,7 @@ func isSmall(it runstore.Item) bool { return it.Span.Len() <= smallItem }
 
 // fileIfJustStarted gives a chart that is opened before the first Work what the last save left out.
 func (a *App) fileIfJustStarted() {
-	if a.pace.synced.IsZero() && !a.host.Status().Self.Revoked {
+	if !a.pace.filed && !a.host.Status().Self.Revoked {
 		a.file(time.Now().Add(10*stint), isSmall)
 	}
 }
@@ -212,7 +213,7 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 			author, _ := p.Roster().Member(e.ID.Phone)
 			return keeps(e, entity, author, self)
 		}
-		a.pace.unread = 0
+		a.pace.unread, a.pace.filed = 0, true
 		for _, it := range a.files().Unread(a.readableItems(p)) {
 			if !wanted(it) || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
