@@ -15,6 +15,9 @@ import (
 // one between two hubs, and for the reader's.
 const InTouchFor = 2*renewEvery + renewHubsEvery + 3*time.Second
 
+// notHeard is the Age of a report that only carries a word. It is over a century, and far from overflowing a Duration.
+const notHeard = 1<<32 - 1
+
 // A hearing says that all that a phone had posted by some moment has come here.
 type hearing struct {
 	at       time.Duration // by View.clock
@@ -64,10 +67,17 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 		phones = slices.Sorted(maps.Keys(v.heard))
 	default:
 		phones, detailed = slices.Clone(phones), false
-		for _, visitor := range v.Visitors() {
-			if visitor.Opened.HasAny(func(chart uint32) bool { return p.feed.topics[post.Topic(chart)] }) {
-				phones = append(phones, visitor.Phone)
+	}
+	for _, visitor := range v.Visitors() {
+		wanted := p.feed.all || visitor.Opened.HasAny(func(chart uint32) bool { return p.feed.topics[post.Topic(chart)] })
+		switch _, known := v.heard[visitor.Phone]; {
+		case !v.hub || !wanted:
+		case !known:
+			if word := p.feed.unsent(visitor.Phone, v.words.latest(visitor.Phone), v.clock, false); word != nil {
+				list = append(list, wire.Heard{Phone: visitor.Phone, Age: notHeard, Word: word})
 			}
+		case !p.feed.all:
+			phones = append(phones, visitor.Phone)
 		}
 	}
 	v.signWord()
@@ -83,7 +93,7 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 			list = append(list, report)
 		}
 	}
-	return list
+	return list[:min(len(list), wire.MaxHeard)]
 }
 
 // unsent gives a phone's word, the first time that it is asked to. To spare the air, it gives only enough to keep the phone heard.
@@ -123,7 +133,7 @@ func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 		v.takeWord(report.Phone, report.Word)
 		own := v.words.latest(report.Phone)
 		believed := p.watch != nil && p.watch.answered() || p.feed.started && v.hub && report.Phone == p.Phone
-		if _, trusted := v.cfg.KeyOf(report.Phone); !believed || !trusted || own == nil {
+		if _, trusted := v.cfg.KeyOf(report.Phone); !believed || !trusted || own == nil || report.Age == notHeard {
 			continue
 		}
 		old, known := v.heard[report.Phone]
@@ -146,6 +156,5 @@ func (v *View) announce(phone event.PhoneID) {
 }
 
 func validHeard(report wire.Heard) bool {
-	const mostAge = 1 << 32 // over a century, and far from overflowing a Duration
-	return report.Age >= 0 && report.Age < mostAge && len(report.Posted) <= wire.MaxPosted && report.Posted.Valid()
+	return report.Age >= 0 && report.Age <= notHeard && len(report.Posted) <= wire.MaxPosted && report.Posted.Valid()
 }

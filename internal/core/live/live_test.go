@@ -185,8 +185,10 @@ func TestTwoFullTopicsThatWereTrimmedApartCostLittleToCompare(t *testing.T) {
 	}
 }
 
-func (*bench) Settled() event.Position  { return event.Position{} }
-func (*bench) Outside() []event.Entry   { return nil }
+func (*bench) Settled() event.Position { return event.Position{} }
+func (*bench) Outside() []event.Entry  { return nil }
+func (*bench) KeepWords([]wire.Heard)  {}
+
 func (*bench) Visit() (_ silence.Visit) { return }
 
 func (*bench) ListedVisitors() []wire.Visitors { return nil }

@@ -39,6 +39,8 @@ type Phone interface {
 	Visit() silence.Visit
 	// ListedVisitors gives the lists that servers have sent it.
 	ListedVisitors() []wire.Visitors
+	// KeepWords stores some, in place of the last, for the next boot's Recall.
+	KeepWords([]wire.Heard)
 }
 
 // A Link numbers one connection to another phone.
@@ -133,6 +135,8 @@ type View struct {
 	screens  screens
 	paid     time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
 	trickled time.Duration // the same, of those that trickle lets through
+
+	keepsVisitors bool // the phone has some of their words stored
 }
 
 // A peer is the phone at the other end of a link.
@@ -172,6 +176,7 @@ func (v *View) Clear() {
 	for _, p := range v.peers {
 		p.feed, p.watch = feed{}, nil
 	}
+	v.keepVisitors()
 }
 
 // Advance gives the time. It comes before any other input.

@@ -36,6 +36,26 @@ func (v *View) Visitors() (all []Visitor) {
 	return all
 }
 
+// keepVisitors has the phone store the visitors' words, since one that has left reach cannot give its word again.
+func (v *View) keepVisitors() {
+	var words []wire.Heard
+	for _, visitor := range v.Visitors() {
+		words = append(words, wire.Heard{Phone: visitor.Phone, Word: v.words.latest(visitor.Phone).signed})
+	}
+	if len(words) > 0 || v.keepsVisitors {
+		v.cfg.Phone.KeepWords(words)
+	}
+	v.keepsVisitors = len(words) > 0
+}
+
+// Recall takes the words that an earlier boot kept.
+func (v *View) Recall(words []wire.Heard) {
+	for _, kept := range words {
+		v.takeWord(kept.Phone, kept.Word)
+		v.keepUntil, v.keepsVisitors = v.time.Now+keepFor, true
+	}
+}
+
 // ListedVisitors gives the last servers' newest lists, as far as the phones in touch have them.
 func (v *View) ListedVisitors() []wire.Visitors {
 	v.listed = NewestLists(v.listed, v.cfg.Phone.ListedVisitors()...)

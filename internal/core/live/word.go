@@ -136,11 +136,16 @@ func (v *View) takeWord(phone event.PhoneID, signed post.SignedWord) {
 	if err != nil || opened.Phone != phone || slices.ContainsFunc(all, func(w *word) bool { return w.Boot == opened.Boot && w.Number >= opened.Number }) {
 		return
 	}
+	wasVisitor := len(all) > 0 && v.words.latest(phone).Visit.Opened != ""
+	sameVisit := len(all) > 0 && v.words.latest(phone).Visit == opened.Visit
 	all = slices.DeleteFunc(all, func(w *word) bool { return w.Boot == opened.Boot })
 	w := &word{Word: opened, signed: signed, came: v.clock}
 	v.words.of[phone] = append(all[max(len(all)+1-bootsKept, 0):], w)
 	v.noteOwed(w)
 	v.passOnAnswers(w)
+	if !sameVisit && (wasVisitor || w.Visit.Opened != "") {
+		v.keepVisitors()
+	}
 }
 
 // noteOwed notes which of a word's posts the screens need, and lack.

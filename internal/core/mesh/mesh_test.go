@@ -187,6 +187,8 @@ func FuzzMember(f *testing.F) {
 
 func (*bench) Settled() event.Position  { return event.Position{} }
 func (*bench) Outside() []event.Entry   { return nil }
+func (*bench) KeepWords([]wire.Heard) {}
+
 func (*bench) Visit() (_ silence.Visit) { return }
 
 func (*bench) ListedVisitors() []wire.Visitors { return nil }

@@ -210,13 +210,13 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.siteClock = loadSiteClock(st)
 	_ = pack.Load(st, agreedKey, &p.agreed)               // most phones have none
 	_ = pack.Load(st, acquaintancesKey, &p.acquaintances) // if they are lost, the phone starts afresh
-	_ = pack.Load(st, visitorsKey, &p.visitors)           // other phones have them too
 	p.startBoot(next.Boot)
 	if cfg.CopiedWhileRunning {
 		p.disownLastBoot()
 	}
 	p.withholdExcluded()
 	p.openMesh()
+	p.loadVisitors()
 	p.outbox.safe = loadSafeWrites(st, p.outbox.saved.newest)
 	return p, nil
 }

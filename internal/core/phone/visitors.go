@@ -6,8 +6,21 @@ import (
 	"lifeboat/internal/model/pack"
 )
 
-// visitorsKey has the last servers' lists of the phones that had opened charts of other wards.
-const visitorsKey = "pvisitors"
+// These say which phones had opened charts of other wards.
+const (
+	visitorsKey      = "pvisitors"       // the last servers' lists
+	visitorsWordsKey = "pvisitors-words" // their own words in an outage
+)
+
+// loadVisitors follows openMesh. Other phones have what cannot be read here.
+func (p *Phone) loadVisitors() {
+	var words []wire.Heard
+	_ = pack.Load(p.store, visitorsKey, &p.visitors)
+	_ = pack.Load(p.store, visitorsWordsKey, &words)
+	p.mesh.View().Recall(words)
+}
+
+func (m meshed) KeepWords(words []wire.Heard) { m.p.store.Put(visitorsWordsKey, pack.Record(words)) }
 
 func (p *Phone) onVisitors(m *wire.Visitors) {
 	p.visitors = live.NewestLists(p.visitors, *m)

@@ -108,6 +108,20 @@ func TestAVisitOutlivesTheServerThatHeardOfIt(t *testing.T) {
 	})
 }
 
+func TestAVisitInAnOutageOutlivesARestartOfTheHub(t *testing.T) {
+	withVisitor(t, "the app was closed", func(w *visitedWard) {
+		w.beginOutage()
+		w.bea.Close()
+		w.visit()
+		w.giveOutOfReach()
+		w.restartHub(w.hub)
+		w.reopen(&w.bea)
+		w.work(time.Minute)
+		w.wantDoubt(true)
+		w.bea.wantDue(drugs.DueUnknown, "chen")
+	})
+}
+
 func TestAVisitorWhoOnlyLookedLeavesNoLastingDoubt(t *testing.T) {
 	withVisitor(t, "put away before the outage", func(w *visitedWard) {
 		w.visit()

@@ -207,14 +207,14 @@ func (a *App) fileFor(until time.Time, charts []event.Entity) (unread bool) {
 // file reads items that are new to the chart cache, oldest first, so that a patient's ward is known before their doses.
 // It reports whether it had no time for some that were wanted.
 func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread bool) {
-	self := a.host.Status().Self
+	self, files := a.host.Status().Self, a.files() // opening those takes the engine
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
 		ours := func(e *event.Entry, entity int) bool {
 			author, _ := p.Roster().Member(e.ID.Phone)
 			return keeps(e, entity, author, self)
 		}
 		a.pace.unread, a.pace.filed = 0, true
-		for _, it := range a.files().Unread(a.readableItems(p)) {
+		for _, it := range files.Unread(a.readableItems(p)) {
 			if !wanted(it) || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
 				unread = unread || wanted(it)
@@ -223,7 +223,7 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 			}
 		}
 	})
-	if a.pace.unread == 0 && a.files().RefileFetched(now()) {
+	if a.pace.unread == 0 && files.RefileFetched(now()) {
 		a.saving.unsaved = true
 	}
 	return unread
