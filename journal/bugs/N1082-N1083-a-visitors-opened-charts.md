@@ -26,6 +26,6 @@ Telling only hubs would fail with a hub that was off. Neither was built.
 
 **Cost.** A new message, `Visitors`, of about 30 bytes a visitor, and 8 KiB a second at most. A site with no visitors is sent none. With no server, a visitor's app takes 1 s longer to close.
 A phone that is shut, or has been put away for 15 minutes, and is then used out of reach, now leaves no doubt in an outage. It left none with a server either, and looks like one taken home.
-The ordinary day is unchanged, at 0.9% in doubt.
+A phone that restarts in an outage counts those times afresh. The ordinary day is unchanged, at 0.9% in doubt.
 
 **What is left.** A chart that is opened in a server's last second is told to nobody, and one in its last 10 s only to phones in use.

@@ -50,6 +50,7 @@ func (p *Phone) retire(released event.Spans) {
 	p.erase(released)
 	p.checkpoints.Clear()
 	p.eraseAccessLog()
+	p.store.Delete(visitorsKey)
 	p.send(&wire.Erased{})
 }
 
