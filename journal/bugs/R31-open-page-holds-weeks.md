@@ -39,5 +39,5 @@ while a roll call carries on through such a term, as it did in 0.7.0 through a l
 
 **Cost and limits.** A quiet site has up to one more term a day. A page's first records stay readable until its last are a day old, so for two days. Less than 2 KiB stays readable however old it is.
 
-**Undone again, so R31 is open.** An independent tester (a model) showed that the daily term made a given dose plainly due (N1071). An app was off while the dose was saved, the page closed, and the server died. The app then did not know that it was behind.
-A second dose is worse than a longer window for a thief. The attempt is commit cb4f68a1, and can return once a new term hides nothing. `quietpage_test.go` is expected to fail again.
+**Undone again, and brought back.** An independent tester (a model) showed that the daily term made a given dose plainly due (N1071). An app was off while the dose was saved, the page closed, and the server died. The app then did not know that it was behind.
+A second dose is worse than a longer window for a thief. So the fix was out until [a new term hid nothing](N1071-new-term-hides-a-missed-dose.md), and then came back unchanged.

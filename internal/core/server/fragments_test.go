@@ -14,7 +14,8 @@ import (
 )
 
 func TestAPageThatLackedItsPhotosIsCodedOnceTheyCome(t *testing.T) {
-	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{onRequest}, 12)...)
+	// The page stays open, so that one phone has all of it but the photos.
+	s := newSite(t, server.Config{ClosePageAfter: 1000 * time.Hour}, slices.Repeat([]phone.Config{onRequest}, 12)...)
 	for range 8 {
 		s.write(20)
 		s.run(time.Second)

@@ -56,6 +56,8 @@ func (s *Server) onResult(result any) {
 		s.onSnapshotCompared(r)
 	case guidance.Counted:
 		s.directory.counter.Finish(r, s.now.Mono)
+	case compaction.Weight:
+		s.onWeighed(r)
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:

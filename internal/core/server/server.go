@@ -49,6 +49,8 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
+	// ClosePageAfter is how long a page may stay open at a quiet site. The default is a day.
+	ClosePageAfter time.Duration
 	// HandoverKeys open what phones lock for the site's servers. The first is that of this server's kit, and the rest are
 	// earlier kits'. The public half of the last goes on a roster that has none.
 	HandoverKeys []*ecdh.PrivateKey
@@ -101,6 +103,7 @@ type Server struct {
 	began       time.Duration // when the server was opened
 	jobsOut     int           // how many jobs the host has not finished
 	epoch       int           // counts reloads; a job from an earlier one is dropped
+	openPage    openPage
 	leaving     leaving
 	rivalKeys   rivalKeys
 	groupsDealt bool   // a phone of 0.7.0 has been given its groups' secrets, and the roster is yet to say so

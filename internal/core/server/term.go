@@ -13,7 +13,7 @@ import (
 // Package terms decides when a term opens and closes. This file does what follows from that in the other parts.
 
 func (s *Server) considerTerm() {
-	if s.cfg.Rehearsal == nil && (s.terms.Due(s.cfg.New) || s.terms.LogIsLong()) {
+	if s.cfg.Rehearsal == nil && (s.terms.Due(s.cfg.New) || s.terms.LogIsLong() || s.pageIsRipe()) {
 		s.openTerm()
 	}
 }
