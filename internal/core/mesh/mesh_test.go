@@ -185,9 +185,9 @@ func FuzzMember(f *testing.F) {
 	})
 }
 
-func (*bench) Settled() event.Position  { return event.Position{} }
-func (*bench) Outside() []event.Entry   { return nil }
-func (*bench) KeepWords([]wire.Heard) {}
+func (*bench) Settled() event.Position { return event.Position{} }
+func (*bench) Outside() []event.Entry  { return nil }
+func (*bench) KeepWords([]wire.Heard)  {}
 
 func (*bench) Visit() (_ silence.Visit) { return }
 
