@@ -15,6 +15,9 @@ import (
 // one between two hubs, and for the reader's.
 const InTouchFor = 2*renewEvery + renewHubsEvery + 3*time.Second
 
+// notHeard is the Age of a report that only carries a word. It is over a century, and far from overflowing a Duration.
+const notHeard = 1<<32 - 1
+
 // A hearing says that all that a phone had posted by some moment has come here.
 type hearing struct {
 	at       time.Duration // by View.clock
@@ -39,22 +42,11 @@ func (v *View) Heard(phone event.PhoneID) (_ Heard, ok bool) {
 	return Heard{Ago: v.clock - h.at, Unposted: h.unposted}, ok
 }
 
-// Openers gives the phones that had lately opened some chart of another ward, when they were last heard.
-func (v *View) Openers(of func(post.Topic) bool) (phones []event.PhoneID) {
-	for phone := range v.words.of {
-		if w := v.words.latest(phone); slices.ContainsFunc(w.Opened[:], func(chart uint32) bool { return chart != 0 && of(post.Topic(chart)) }) {
-			phones = append(phones, phone)
-		}
-	}
-	slices.Sort(phones)
-	return phones
-}
-
-// Unposted is the last position that any heard phone has saved, and does not post, or that a hub knows to be settled.
+// Unposted is the last position that any heard phone has saved, and does not post, or that any phone knows to be settled.
 // An app whose charts do not reach it was behind when the server went, and may lack a record on any chart.
 func (v *View) Unposted() event.Position {
 	last := v.unposted
-	if settled := v.cfg.Phone.Settled(); v.hub && last.Before(settled) {
+	if settled := v.cfg.Phone.Settled(); last.Before(settled) {
 		last = settled
 	}
 	for phone, h := range v.heard {
@@ -74,8 +66,19 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 	case p.feed.all:
 		phones = slices.Sorted(maps.Keys(v.heard))
 	default:
-		openers := v.Openers(func(topic post.Topic) bool { return p.feed.topics[topic] })
-		phones, detailed = slices.Concat(phones, openers), false
+		phones, detailed = slices.Clone(phones), false
+	}
+	for _, visitor := range v.Visitors() {
+		wanted := p.feed.all || visitor.Opened.HasAny(func(chart uint32) bool { return p.feed.topics[post.Topic(chart)] })
+		switch _, known := v.heard[visitor.Phone]; {
+		case !v.hub || !wanted:
+		case !known:
+			if word := p.feed.unsent(visitor.Phone, v.words.latest(visitor.Phone), v.clock, false); word != nil {
+				list = append(list, wire.Heard{Phone: visitor.Phone, Age: notHeard, Word: word})
+			}
+		case !p.feed.all:
+			phones = append(phones, visitor.Phone)
+		}
 	}
 	v.signWord()
 	sparing := v.congested && !slices.ContainsFunc(v.calls, func(c call) bool { return c.from == p })
@@ -90,7 +93,7 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 			list = append(list, report)
 		}
 	}
-	return list
+	return list[:min(len(list), wire.MaxHeard)]
 }
 
 // unsent gives a phone's word, the first time that it is asked to. To spare the air, it gives only enough to keep the phone heard.
@@ -115,10 +118,12 @@ func (v *View) reportOn(phone event.PhoneID) wire.Heard {
 // neither for much longer than that phone's own word has been here.
 func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 	sent := min(time.Duration(news.Echo)*time.Millisecond, v.clock)
-	if p == v.uplink && v.unposted.Before(news.Unposted) {
+	if (p == v.uplink || v.hub) && v.unposted.Before(news.Unposted) {
 		v.unposted = news.Unposted
 	}
+	v.takeLists(p, news.Visitors)
 	for _, o := range news.Outside {
+		p.feed.learnsOutside(o)
 		v.noteOutside(o)
 	}
 	for _, report := range news.Heard {
@@ -128,7 +133,7 @@ func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 		v.takeWord(report.Phone, report.Word)
 		own := v.words.latest(report.Phone)
 		believed := p.watch != nil && p.watch.answered() || p.feed.started && v.hub && report.Phone == p.Phone
-		if _, trusted := v.cfg.KeyOf(report.Phone); !believed || !trusted || own == nil {
+		if _, trusted := v.cfg.KeyOf(report.Phone); !believed || !trusted || own == nil || report.Age == notHeard {
 			continue
 		}
 		old, known := v.heard[report.Phone]
@@ -151,6 +156,5 @@ func (v *View) announce(phone event.PhoneID) {
 }
 
 func validHeard(report wire.Heard) bool {
-	const mostAge = 1 << 32 // over a century, and far from overflowing a Duration
-	return report.Age >= 0 && report.Age < mostAge && len(report.Posted) <= wire.MaxPosted && report.Posted.Valid()
+	return report.Age >= 0 && report.Age <= notHeard && len(report.Posted) <= wire.MaxPosted && report.Posted.Valid()
 }
