@@ -25,6 +25,7 @@ var (
 	partOfUnit  = phrase.Say("lacks.partOfUnit")
 	notAllRead  = phrase.Say("lacks.notAllRead")
 	notYetHeard = phrase.Say("lacks.notYetHeard")
+	notGathered = phrase.Say("lacks.rebuilding")
 )
 
 // A check weighs what staff are about to do. It first reads what the phone has received, and asks the server for
@@ -133,8 +134,19 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 		return []phrase.Phrase{partOfChart}
 	case unheard:
 		return []phrase.Phrase{notYetHeard}
+	case slices.ContainsFunc(who.Chains, c.beingGathered):
+		return []phrase.Phrase{notGathered}
 	}
 	return nil
+}
+
+// beingGathered reports whether a rebuild may yet bring records of a chart. It asks the server, which may have all of this one.
+func (c *check) beingGathered(entity event.Entity) bool {
+	standing, _ := c.judge(entity, c.host.Status())
+	if standing == rebuilding {
+		c.consult(entity)
+	}
+	return standing == rebuilding
 }
 
 func isMissingAllergy(e event.Entry) bool {
@@ -167,6 +179,7 @@ func (c *check) lacksUnit(key string, met bool) bool {
 			slices.ContainsFunc(files.History(label), func(e event.Entry) bool { return e.Body == nil })
 	}
 	unknown := !met && !listed && engine.Enrolled && files.MayHaveMissed(unit(key))
+	lacks = lacks || c.beingGathered(unit(key)) || c.lacksSaved(engine)
 	if !lacks && standing != checking && (named || !unknown) {
 		return false
 	}
