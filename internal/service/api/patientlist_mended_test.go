@@ -48,12 +48,21 @@ func TestAListAsksAboutADeathInAnyColumnAndAboutAWordForAnAge(t *testing.T) {
 		{"Notes", "Died 3 March at night", true}, {"Remarques", "décédée hier", true}, {"Ward", "Morgue", true}, {"Name", "Ada (deceased)", true},
 		{"Diagnosis", "GSW - DOA", true}, {"Notes", "توفي أمس", true}, {"Notes", "Помер учора", true}, {"Notes", "discharged on Monday", true},
 		{"Notes", "dead tissue removed", false}, {"Notes", "to be discharged", false}, {"Name", "Mortimer Ripley", false},
+		{"Name", "Doa Khalil", false}, {"Name", "Doa Khalil (died)", true}, {"Name", "DOA unknown man", true}, {"Notes", "Doa", true},
 		{"Age", "abc", true}, {"Age", "adult", false}, {"Age", "Child", false}, {"Age", "unknown", false},
 	} {
 		read := s.listRows("Wristband," + c.heading + "\nT-1" + string(rune('A'+i)) + "," + c.cell + "\n")
 		if read.Get("questions.0").Exists() != c.asked || (read.Get("patients.0.state").Str == "refused") != c.asked {
 			t.Errorf("%q under %s gives %s", c.cell, c.heading, read.Raw)
 		}
+	}
+}
+
+func TestADiagnosisIsNotTakenForATotal(t *testing.T) {
+	t.Parallel()
+	read := newSite(t, 3, server.Config{}).listRows("Diagnosis,Wristband\nSub-total amputation,T-1\nTotal colectomy,T-2\nSub-total amputations,2\n")
+	if refused := read.Get(`patients.#(state=="refused")#.line`).Raw; refused != "[4]" {
+		t.Error(read.Raw)
 	}
 }
 

@@ -114,7 +114,7 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 	if len(cell) > longestCell {
 		return meaning, "", fmt.Errorf("it is longer than %d bytes", longestCell)
 	}
-	if slices.Contains(freeTexts, meaning) && mayTellOfLeaving(cellWords(cell)) {
+	if slices.Contains(freeTexts, meaning) && mayTellOfLeaving(cellWords(withoutGivenName(meaning, cell))) {
 		if err := r.checkInCare(column, cell); err != nil {
 			return meaning, "", err
 		}

@@ -121,6 +121,14 @@ func mayTellOfLeaving(said string) bool {
 	return tellsOfLeaving.MatchString(ofAWound.ReplaceAllString(said, ""))
 }
 
+// withoutGivenName takes Doa off the start of a name. It leaves DOA, which means dead on arrival.
+func withoutGivenName(meaning, cell string) string {
+	if meaning != name && meaning != "alias" {
+		return cell
+	}
+	return strings.TrimPrefix(cell, "Doa")
+}
+
 // firstWordOfCode gives "referred" for "referred:msf". It leaves a phrase as it is.
 func firstWordOfCode(said string) string {
 	if end := strings.IndexFunc(said, isNoLetter); end > 0 && !strings.Contains(said, " ") {
