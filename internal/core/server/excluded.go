@@ -25,6 +25,7 @@ func (s *Server) salvage() {
 	}
 	if s.rebuild.salvager.Due(s.now.Mono) {
 		s.spreadDockets()
+		s.sealInPlace(s.rebuild.review.TakeBorneOut())
 		s.settleSalvaged()
 		s.refuteForgery()
 		s.vouch()
