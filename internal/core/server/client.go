@@ -57,6 +57,9 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		c.Released = nil
 		s.upkeep.accounts.PlansEnded(h)
 	}
+	if m.Synced && !h.Member.Revoked { // only a revoked phone is released outside a sync
+		c.Released = nil
+	}
 	if m.Inventory != nil {
 		if err := s.takeInventory(c, m.Inventory, m.Stamped); err != nil {
 			return err

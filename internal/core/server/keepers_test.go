@@ -32,6 +32,24 @@ func TestAPhoneRetiresThoughOthersTakeNoShares(t *testing.T) {
 	s.awaitRetired(s.phones[4])
 }
 
+func TestAPhoneThatWasJustReleasedFromAPageTakesItBackFromThoseWhoRetire(t *testing.T) {
+	s := sharingSite(t, 7, 0)
+	for i := range 2*sharesPage + 1 {
+		if s.writeLarge(s.phones[i%7], sharesBody); i%8 == 0 {
+			s.run(time.Second)
+		}
+	}
+	s.syncAll()
+	s.syncAll()
+	for _, name := range []string{"phone-1", "phone-3", "phone-6"} {
+		s.beginRetiring(name)
+	}
+	s.run(30 * time.Second)
+	if thin := s.server.Thin(); thin.Entries > 0 {
+		t.Fatalf("with four phones that have room: %+v", thin)
+	}
+}
+
 func TestAWriteIsNotSafeOnAPhoneThatHasLongBeenSilent(t *testing.T) {
 	s := sharingSite(t, 4, 0)
 	s.unplug(s.phones[2])
