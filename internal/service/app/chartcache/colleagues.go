@@ -38,6 +38,7 @@ func (c *Cache) filePost(e event.Event, now int64, followed []bool) (filed bool)
 		if begins(e.Kind) && card.Vouched.Term == 0 && (!card.Met || c.hasOnlyPosts(card)) {
 			card.Vouched = c.listedThrough()
 		}
+		c.noteUnheardOfUnit(card)
 		if followed[i] {
 			card.deepen(Full)
 		} else {

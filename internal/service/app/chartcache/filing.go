@@ -146,6 +146,14 @@ func (c *Cache) noteBeginning(card *Card, kind string) {
 	}
 }
 
+// noteUnheardOfUnit takes a unit that an unstamped record is the first to name to have no past, if the cache has a card for
+// every unit that the server had. Only then can the phone say that it was never received.
+func (c *Cache) noteUnheardOfUnit(card *Card) {
+	if isUnit(card.Entity) && !card.Met && card.Vouched.Term == 0 && !c.MayHaveMissed(card.Entity) {
+		card.Vouched = c.listedThrough()
+	}
+}
+
 func begins(kind string) bool {
 	return record.KindOf(kind) == record.KindRegister || record.KindOf(kind) == record.KindBloodReceive
 }

@@ -43,6 +43,7 @@ func (c *Cache) RefileWrite(e event.Event, now int64) {
 	for _, entity := range e.Entities {
 		c.Follow(entity, now)
 		c.noteBeginning(c.cards[entity], e.Kind)
+		c.noteUnheardOfUnit(c.cards[entity])
 		c.cards[entity].noteAmendment(&e)
 		c.file(c.cards[entity], &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
 	}
