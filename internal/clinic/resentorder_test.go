@@ -1,6 +1,9 @@
 package clinic_test
 
 import (
+	"cmp"
+	"fmt"
+	"strings"
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
@@ -45,5 +48,46 @@ func TestALaterFHIROrderWhoseVersionsBeginAgainIsOpen(t *testing.T) {
 		s.Write(0, "P", "drug_order", request+marks, "stopped", "2", "2026-02-27T10:00:00Z")
 		s.Write(0, "P", "drug_order", request+marks, "active", "1", "2026-03-01T02:00:00Z")
 		equal(t, "whether it is open", patient(t, s, "P").Orders[1].Open(), true)
+	}
+}
+
+func TestAFHIROrderThatIsSentAgainUnchangedGoesOnAsItStood(t *testing.T) {
+	const (
+		request  = `{"resourceType":"MedicationRequest","id":"rx1","status":"active","drug":"morphine",%s}`
+		infusion = `"shape":"infusion","rate":"5 mg/h"`
+		once     = `"shape":"once","dose":"5 mg"`
+		course   = `"every_h":4,"dose":"5 mg"`
+		anew     = `,"authoredOn":"2026-03-01T02:03:00Z"`
+	)
+	for _, c := range []struct{ first, between, again, want string }{
+		{infusion, "drug_dose", infusion, "running"},
+		{infusion, "drug_dose", infusion + anew, "running"},
+		{infusion, "drug_dose", `"shape":"infusion","rate":"8 mg/h"`, "due"},
+		{infusion, "drug_dose drug_order", infusion, "over"},
+		{infusion, "drug_dose drug_order", infusion + anew, "due"},
+		{infusion, "drug_dose discharge register", infusion, "due"},
+		{once, "drug_dose", once, "over"},
+		{once, "drug_dose", once + anew, "due"},
+		{once, "", once, "due"},
+		{course, "drug_order", course, "over"},
+		{course, "drug_order", course + anew, "due"},
+	} {
+		s := clinictest.New()
+		s.Write(0, "P", "register", `{"admit":true}`)
+		first := s.Write(0, "P", "drug_order", request, c.first)
+		for kind := range strings.FieldsSeq(c.between) {
+			field := cmp.Or(map[string]string{"drug_dose": "order", "drug_order": "stop"}[kind], "note")
+			s.Write(1, "P", kind, `{"admit":true,%q:%q}`, field, first)
+		}
+		for range 2 {
+			s.Write(0, "P", "drug_order", request, c.again)
+			p, got := patient(t, s, "P"), "over"
+			for _, o := range p.Orders {
+				if o.Open() {
+					got = map[bool]string{true: "running"}[o.RunningRate == "5 mg/h"] + map[bool]string{true: "due"}[o.DueState == drugs.DueYes]
+				}
+			}
+			equal(t, fmt.Sprint(c), []any{got, len(p.Alerts)}, []any{c.want, 0})
+		}
 	}
 }

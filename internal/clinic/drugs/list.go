@@ -59,7 +59,10 @@ type order struct {
 	unfiled     []*dose        // those that may be its own
 	parted      record.History // its record and its latest dose, if that is on another chart
 	lastVersion *record.Record // the one that it replaced, if FHIR has sent it again
+	restates    *order         // the same, if that had not ended and asked for the same
+	stops       record.History // the last that staff wrote for it
 
+	orderedAnew     bool // it is dated after the one that it restates
 	goesOnElsewhere bool // a newest referral has its course open
 }
 
@@ -145,23 +148,34 @@ func (l *List) readOrders() {
 // endOrders applies the stops, and ends each order with its stay. A stop that is dated ahead gives its order an end.
 func (l *List) endOrders() {
 	for _, stop := range l.chart.History.Of(record.KindOrder) {
-		switch o, at := l.byID[stop.Ref("stop")], stop.At(); {
-		case o == nil:
-		case stop.DatedAhead():
-			o.EndsAt = min(cmp.Or(o.EndsAt, at), at)
-		default:
-			if o.stop == nil || byWriting(stop, o.stop) < 0 {
-				o.stop = stop
-			}
-			o.Stopped, o.stoppedAt = true, min(cmp.Or(o.stoppedAt, at), at)
+		if o := l.byID[stop.Ref("stop")]; o != nil {
+			o.takeStop(stop)
 		}
 	}
 	for _, o := range l.orders {
+		if o.restates != nil && !o.orderedAnew {
+			for _, stop := range o.restates.stops {
+				o.takeStop(stop)
+			}
+		}
 		if end := l.chart.StayEnd(o.record); end != nil && !o.Stopped {
 			o.Stopped, o.stoppedAt = true, end.CareTime()
 			o.Lapsed, o.lapsedBy = true, end.ID
 		}
 	}
+}
+
+func (o *order) takeStop(stop *record.Record) {
+	at := stop.At()
+	o.stops = append(record.Tail(o.stops, record.LeastReach), stop)
+	if stop.DatedAhead() {
+		o.EndsAt = min(cmp.Or(o.EndsAt, at), at)
+		return
+	}
+	if o.stop == nil || byWriting(stop, o.stop) < 0 {
+		o.stop = stop
+	}
+	o.Stopped, o.stoppedAt = true, min(cmp.Or(o.stoppedAt, at), at)
 }
 
 func newDose(r *record.Record) *dose {

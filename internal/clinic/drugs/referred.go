@@ -37,7 +37,7 @@ func (l *List) readCourses() {
 			o.course = o.ID.String()
 		}
 		o.delays, o.lastSent, o.goesOnElsewhere = delays[o.course], lastSent[o.course], goesOn[o.course]
-		o.earlier, latest[o.course] = latest[o.course], o
+		o.earlier, latest[o.course] = cmp.Or(latest[o.course], o.goesOnFrom()), o
 	}
 }
 

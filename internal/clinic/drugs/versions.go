@@ -22,11 +22,23 @@ func (l *List) replaceVersions() {
 				o.Stopped, o.stop, o.stoppedAt = true, earlier.record, earlier.record.Written()
 				continue
 			}
+			if o.sameRegimen(&earlier.Prescription) && !earlier.Stopped && l.chart.StayEnd(o.record) == l.chart.StayEnd(earlier.record) {
+				o.restates, o.orderedAnew = earlier, orderedAnew
+			}
 			earlier.Stopped, earlier.stop, earlier.stoppedAt = true, o.record, o.record.Written()
 			o.lastVersion = earlier.record
 		}
 		latest[resource] = o
 	}
+}
+
+// goesOnFrom gives the earlier version whose doses are an order's own, or nil. A one-off that is ordered anew is wanted again,
+// but an infusion runs on unless staff had stopped it. A scheduled order already waits after any dose of its drug.
+func (o *order) goesOnFrom() *order {
+	if e := o.restates; e != nil && (o.Shape == Once && !o.orderedAnew || o.Shape == Infusion && (!o.orderedAnew || len(e.stops) == 0)) {
+		return e
+	}
+	return nil
 }
 
 // Versions gives the last two of each FHIR order that has been sent again. No other order replaces one by coming after it.

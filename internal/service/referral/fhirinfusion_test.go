@@ -41,3 +41,13 @@ func TestAVersionThatHasTravelledIsRaisedOnceItsDoseLeavesTheChart(t *testing.T)
 		r.b.expect("alerts after a second", r.b.alerts(r.send(r.a, "P", r.b)), []string{"referral"})
 	}
 }
+
+func TestAnInfusionWhoseOrderWasSentAgainArrivesRunning(t *testing.T) {
+	r, _ := newRegion(t)
+	const request = `{"resourceType":"MedicationRequest","id":"rx","drug":"insulin","shape":"infusion","rate":"6 units/h"}`
+	r.write(r.a, "P", "drug_dose", `{"order":%q}`, r.write(r.a, "P", "drug_order", request))
+	r.write(r.a, "P", "drug_order", request)
+	r.wait(30 * time.Hour)
+	r.continueOffer(r.b, r.send(r.a, "P", r.b))
+	r.b.expect("the rate and the alerts", []any{r.b.chart("P").Orders[0].RunningRate, r.b.alerts("P")}, "[6 units/h []]")
+}
