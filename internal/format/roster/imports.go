@@ -48,12 +48,14 @@ type imports struct {
 	records         []Import
 	expected, found event.Spans
 	keptOut         KeptOut
-	ended           []Import // the latest such record of each former site
+	toldBy          map[event.PhoneID]Import // of each of its phones
+	ended           []Import                 // the latest such record of each former site
 }
 
 func (all *imports) add(record Import) {
 	all.records = append(all.records, record)
 	all.keptOut = all.keptOut.Union(record.KeptOut)
+	all.noteRevokedPhones(record)
 	all.found = all.found.Union(record.Found)
 	all.expected = all.expected.Union(record.Extent).Union(record.Inherited).Minus(all.found)
 	if record.Ended {
@@ -140,3 +142,6 @@ func (r *Roster) ImportedWith(former event.Spans) (extent event.Spans) {
 	}
 	return extent
 }
+
+// Docketed is the events that were imported for review, decided or not. It is not to be changed.
+func (r *Roster) Docketed() stretch.Ranges { return r.docketed }
