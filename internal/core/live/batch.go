@@ -33,10 +33,16 @@ const (
 	trickleBurst = 4 * time.Second
 	// If they need more, the site is busy enough for the channel to be truly full, and they get nothing for this long.
 	trickleRest = time.Minute
+	// Even the answer to a Watch then has no posts, so that the channel's queues can drain. If copies are still held up after
+	// this long, posts are not the cause.
+	drainFor = 20 * time.Second
 )
 
 // sendBatches sends each peer what is due. A peer that has been given some of a backlog goes to the back of the line.
 func (v *View) sendBatches() {
+	if !v.congested {
+		v.clearAt = v.clock
+	}
 	var served []*peer
 	for _, p := range v.peers {
 		askNext := p.owesNext && v.active() && v.maySpend(backlogBurst)
@@ -163,8 +169,8 @@ func (v *View) current(p *peer) bool {
 func (v *View) sendBatch(p *peer, withBacklog bool) {
 	f := &p.feed
 	news := &wire.PostsNews{Fetch: f.fetch, Unknown: !f.started && f.read != 0}
-	posts, overflow, _ := takePosts(nil, f.fresh, freshBytes)
-	f.fresh, f.late, f.fetch = nil, append(f.late, overflow...), nil
+	posts := v.takeFresh(p)
+	f.fetch = nil
 	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts)}
 	if withBacklog {
 		posts = f.takeBacklog(posts)
@@ -190,6 +196,18 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 	}
 	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now
 	v.cfg.Send(p.Link, batch)
+}
+
+// takeFresh gives a batch's worth of a peer's news. The rest counts as late.
+func (v *View) takeFresh(p *peer) []post.Post {
+	draining := v.congested && v.trickled > v.clock+trickleBurst && v.clock-v.clearAt < drainFor
+	if v.hub && draining && !slices.ContainsFunc(v.calls, func(c call) bool { return c.from == p }) {
+		return nil
+	}
+	f := &p.feed
+	posts, overflow, _ := takePosts(nil, f.fresh, freshBytes)
+	f.fresh, f.late = nil, append(f.late, overflow...)
+	return posts
 }
 
 // takePosts adds items to a batch while it has room. It returns the items and the room that are left.

@@ -103,6 +103,7 @@ type View struct {
 	serverless  bool
 	givingWay   bool
 	congested   bool
+	clearAt     time.Duration // by clock, when it last was not
 	servedAt    time.Duration // by Time.Running, when a server last came
 	servedUntil time.Duration // by clock, when it last had one
 	helpUntil   time.Duration // a peer that has no server has asked for something shortly before this

@@ -104,7 +104,7 @@ func (m *Mesh) chooseHubs() {
 		k.shortSince = m.now
 	case m.jammed() && m.hasFastHub():
 		k.shortSince = m.now // so that the dials are spread out afterwards
-	case m.now < k.handshakeAt+m.handshakeGap():
+	case m.now < max(k.turnAt, k.handshakeAt+m.handshakeGap()):
 	case m.dialsAtOnce() || m.now-k.shortSince >= m.perPhone(rushPerPhone)+m.spread(m.perPhone(spreadPerPhone)):
 		c := chosen[next]
 		c.link = m.dial(c.Hub)
@@ -120,6 +120,7 @@ func (m *Mesh) Answered(number Link) {
 	if l == nil || l.connected || l.target == nil {
 		return
 	}
+	m.noteJam(2 * (m.running - l.began)) // a phone with no hub has no other answer to time
 	if m.greeting() || m.jammed() && m.hasFastHub() {
 		m.leave(l.target)
 		return
@@ -167,7 +168,11 @@ func (m *Mesh) greeting() bool {
 }
 
 func (m *Mesh) greetingPatience() time.Duration {
-	return greetingPatience + m.perPhone(greetingPerPhone)
+	patience := greetingPatience + m.perPhone(greetingPerPhone)
+	if m.channelFull() {
+		patience += m.longestQueue()
+	}
+	return patience
 }
 
 // perPhone is a time that grows with the site.

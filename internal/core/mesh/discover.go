@@ -62,7 +62,7 @@ func (m *Mesh) considerDiscovery() {
 	linked, better := m.countHubs()
 	m.recheckOnlyHub(linked == 1 && !d.searching && !m.jammed())
 	switch {
-	case better > 0 && !m.author.stuck, linked == 0 && m.hopeful(), m.jammed():
+	case better > 0 && !m.author.stuck, linked == 0 && m.hopeful(), m.channelFull():
 		d.searching = false
 	case !d.searching:
 		wait := discoverAfter + m.spread(time.Duration(m.cfg.Roster.Size())*discoverPerPhone)

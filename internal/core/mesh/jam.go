@@ -20,6 +20,11 @@ type jam struct{ since, until time.Duration }
 // noteLag takes the time that one answer took. The estimate rises at once, and falls by halves.
 func (m *Mesh) noteLag(took time.Duration) {
 	m.author.lag = max(took, m.author.lag/2)
+	m.noteJam(took)
+}
+
+// noteJam starts or prolongs a jam, if an answer was late enough to show one.
+func (m *Mesh) noteJam(took time.Duration) {
 	if took < jamAnswer || m.site.phones < busyMembers {
 		return
 	}
@@ -29,9 +34,17 @@ func (m *Mesh) noteLag(took time.Duration) {
 	m.jam.until = max(m.jam.until, m.running+min(lagFactor*took, presentEvery/2))
 }
 
+func (m *Mesh) channelFull() bool { return m.running < min(m.jam.until, m.jam.since+longestJam) }
+
 // jammed reports whether the phone has a hub, and should make do with it for now.
-func (m *Mesh) jammed() bool {
-	return m.running < min(m.jam.until, m.jam.since+longestJam) && m.hasHub()
+func (m *Mesh) jammed() bool { return m.channelFull() && m.hasHub() }
+
+// longestQueue is how long to wait for a message that a jam may be holding up. A small site cannot fill its channel.
+func (m *Mesh) longestQueue() time.Duration {
+	if m.site.phones < busyMembers {
+		return 0
+	}
+	return min(m.perPhone(jamPerPhone), handshakeTimeout)
 }
 
 // queueing is how much longer than usual an answer may take.

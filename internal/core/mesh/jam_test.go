@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -74,4 +75,41 @@ func TestAHolderIsLateOnlyBesideTheOthers(t *testing.T) {
 			t.Errorf("the others answered: %v; the silent one is late: %v", othersAnswer, crew[0].seat.late)
 		}
 	}
+}
+
+func TestALateOfferGoesAgainAtOnceOnlyByAnotherWay(t *testing.T) {
+	for _, crewChanges := range []bool{false, true} {
+		b, hub := withHub()
+		hub.route.crew = []event.PhoneID{7}
+		p := &parcel{via: hub, ids: stretch.Only(event.ID{Phone: 1, Boot: 1, Counter: 1}), sentAt: b.running, waiting: []event.PhoneID{7}}
+		b.author.parcels = []*parcel{p}
+		if crewChanges {
+			hub.route.crew = []event.PhoneID{8}
+		}
+		if b.play(2*livePatience, func(Output) {}); p.underWay() == crewChanges || hub.route.strikes != 1 {
+			t.Errorf("the crew changed: %v; the offer stands: %v; the hub has %d strikes", crewChanges, p.underWay(), hub.route.strikes)
+		}
+		if b.play(10*time.Second, func(Output) {}); p.underWay() {
+			t.Error("an offer that was lost is never made again")
+		}
+	}
+}
+
+func TestAPhoneWhoseDialIsAnsweredLateWaitsForThatHub(t *testing.T) {
+	b := amongMany(true)
+	var first Link
+	for first == 0 {
+		b.play(100*time.Millisecond, func(out Output) {
+			if len(out.Dial) > 0 {
+				first = out.Dial[0].Link
+			}
+		})
+	}
+	b.play(1500*time.Millisecond, func(Output) {})
+	b.Answered(first)
+	b.play(8*time.Second, func(out Output) {
+		if len(out.Dial) > 0 || out.Discover {
+			t.Fatalf("after %v it does %+v", b.time.Mono, out)
+		}
+	})
 }

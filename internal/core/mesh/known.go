@@ -24,6 +24,7 @@ type knownHubs struct {
 	steppedDown int           // how many hubs the phone has left in this outage because they had become slow
 	handshakes  int           // how many the phone has begun, with no pause of calmAfter between them
 	handshakeAt time.Duration // when it began the last
+	turnAt      time.Duration // it dials no sooner, since a hub's members have all left together
 	shortSince  time.Duration // when the phone last had all the hubs that it wanted
 }
 

@@ -38,6 +38,7 @@ type parcel struct {
 	data    []byte          // nil once nothing more will be sent
 	sent    int             // how much of it has been
 	sentAt  time.Duration   // by Mesh.running
+	lateAt  time.Duration   // the same, when it was found to be overdue; zero until then
 	waiting []event.PhoneID // the holders that have not answered the last part
 	ready   []event.PhoneID // those that want the next
 	proofs  int             // how many have vouched for it
@@ -57,7 +58,7 @@ func (m *Mesh) sendPart(p *parcel) {
 	end := min(p.sent+wire.MaxPart, len(p.data))
 	part := wire.Part{Parcel: p.number, Offset: p.sent, Size: len(p.data), Data: p.data[p.sent:end]}
 	p.waiting, p.ready = p.ready, nil
-	p.sent, p.sentAt = end, m.running
+	p.sent, p.sentAt, p.lateAt = end, m.running, 0
 	m.author.recall.noteOffered(p.waiting)
 	m.send(p.via, &wire.Offer{To: slices.Clone(p.waiting), Bulk: p.lane != liveLane, Part: part})
 }
@@ -133,9 +134,13 @@ func (m *Mesh) watchParcels() {
 		waited := m.running - p.sentAt
 		switch {
 		case p.lane == liveLane && !a.copied.Covers(p.ids):
-			if waited > a.patience() {
+			if waited > a.patience() && p.lateAt == 0 {
 				a.timeouts++
 				m.strike(p.via)
+				p.lateAt = m.running
+			}
+			// The same offer to the same holders would only wait behind this one.
+			if p.lateAt != 0 && (m.hasOtherWay(p) || m.running-p.lateAt >= m.longestQueue()) {
 				m.abandonLiveParcels(p.via)
 			}
 		case waited > bulkPatience, p.lane == liveLane && waited > holderPatience:
@@ -147,6 +152,13 @@ func (m *Mesh) watchParcels() {
 		}
 	}
 	a.parcels = slices.DeleteFunc(a.parcels, func(p *parcel) bool { return !p.underWay() && m.running-p.sentAt > keepParcelFor })
+}
+
+// hasOtherWay reports whether a parcel's writes would now go through another hub, or to other holders.
+func (m *Mesh) hasOtherWay(p *parcel) bool {
+	leftOut := func(holder event.PhoneID) bool { return !slices.Contains(p.via.route.crew, holder) }
+	otherHub := func(l *link) bool { return l != p.via && len(m.usableCrew(l.route, liveLane)) > 0 }
+	return slices.ContainsFunc(p.waiting, leftOut) || slices.ContainsFunc(m.routes(), otherHub)
 }
 
 // followCrew stops waiting for the holders that a hub has left out of its crew, so that they hold up no others.

@@ -43,11 +43,16 @@ func (m *Mesh) timeBatch(holder *link) {
 	}
 }
 
-// leaveSlowHub leaves a hub that was taken for a fast one, and now says that it is slow. A phone with no other stays
-// until it has dialled better ones at leisure, since a rush of handshakes would never get through.
+// leaveSlowHub leaves a hub that was taken for a fast one, and now says that it is slow. No handshake gets through until
+// its members have gone, so the phone leaves first, and dials in its turn. If there is no better hub, it dials this one again.
 func (m *Mesh) leaveSlowHub(l *link) {
-	m.known.steppedDown++
-	if m.hasFastHub() {
-		m.close(l)
+	k := &m.known
+	k.steppedDown++
+	m.close(l)
+	// Dials on the full channel failed through no fault of the other hubs. If they counted, the phones would scatter.
+	for _, c := range k.candidates {
+		c.failures, c.restUntil, c.freshUntil = 0, 0, 0
 	}
+	k.handshakes, k.turnAt = 0, m.now+m.spread(m.perPhone(greetingPerPhone))
+	m.jam.since = m.running // the next hub has a backlog to clear
 }
