@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/post"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
@@ -53,6 +54,20 @@ func (s *lastSaved) expire(now time.Duration) {
 	}
 	for len(s.writes) > 0 && now > s.writes[0].until {
 		s.dropOldest()
+	}
+}
+
+// Told says that the host has given some notices to the user. A write counts as saved from then, and on a slow disk that
+// is seconds after the server's word.
+func (p *Phone) Told(now clock.Now, notices []Notice) {
+	saved := map[event.ID]bool{}
+	for _, n := range notices {
+		saved[n.ID] = n.State == event.Safe
+	}
+	for i := range p.outbox.saved.writes {
+		if w := &p.outbox.saved.writes[i]; saved[w.event.ID] && w.until != 0 {
+			w.until = now.Mono + now.Skipped + savedNewsFor
+		}
 	}
 }
 

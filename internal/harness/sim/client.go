@@ -129,6 +129,7 @@ func (c *client) act() {
 			c.noteOutbox()
 		}
 		c.tell(out.Notices, k, wards)
+		c.engine.Told(c.world.clock(*c.offset), out.Notices)
 		c.actOnPeers(out.Peers)
 		for _, data := range out.Send {
 			k.checkUp(data)

@@ -16,7 +16,6 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 		"N974": "reordered",
 		"N976": "two answers",
 		"N977": "is absent, and phone-4 has had it since",
-		"N978": "should have all that its author wrote",
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()

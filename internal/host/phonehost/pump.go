@@ -104,6 +104,11 @@ func (h *Host) carryOut(ctx context.Context, s step) {
 	if h.cfg.Report != nil && (len(s.Notices)+len(s.Charts)+len(s.Damaged) > 0 || s.Peers.Posts || s.Hangup != nil) {
 		h.cfg.Report(s.Output)
 	}
+	if len(s.Notices) > 0 {
+		h.mu.Lock()
+		h.phone.Told(h.cfg.Clock(), s.Notices)
+		h.mu.Unlock()
+	}
 	h.reportQuiet(s)
 	for _, done := range slices.Concat(s.flushers, s.settlers) {
 		close(done)

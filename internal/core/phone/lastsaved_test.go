@@ -1,0 +1,24 @@
+package phone
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+func TestASavedWriteIsNewsFromWhenItsUserIsTold(t *testing.T) {
+	const heard, told = time.Second, 5 * time.Second
+	p, id := phoneOnDuty(t, 0), event.ID{Phone: 1, Boot: 1, Counter: 1}
+	saved := &p.outbox.saved
+	saved.writes = []savedWrite{{event: event.Event{ID: id}}}
+	saved.expire(heard)
+	p.Told(clock.Now{Mono: told}, []Notice{{ID: id, State: event.Safe}})
+	if saved.expire(told + savedNewsFor); len(saved.writes) == 0 {
+		t.Fatal("the time that the disk took was counted")
+	}
+	if saved.expire(told + savedNewsFor + time.Second); len(saved.writes) > 0 {
+		t.Fatal("it is kept for longer")
+	}
+}
