@@ -5,5 +5,6 @@
 **N975, fixed** (seed 41023328). A phone posts what it saved in its last 12 s with a server. One with a full disk went on shaking hands, and that counted as such time. Now only an open term does.
 The test is the story `live-saved-news-outlasts-empty-handshakes`.
 
-**N978, open** (seed 41026050). The likely cause, by reading, is that the 12 s run from the server's word. A disk that takes 3.7 s to sync tells the user that much later, and the simulator demands 10 s from then.
-No fix was built. `TestStoriesOfKnownBugs` has it, expected to fail.
+**N978, fixed** (seed 41026050). The 12 s ran from the server's word, and a disk that takes 3.7 s to sync tells the user that much later. The host now says when it has told the user, and the time runs from then.
+The story `live-saved-news-outlasts-a-slow-disk` failed on 6 seeds of 200, and now on none. `TestASavedWriteIsNewsFromWhenItsUserIsTold` needs no seed.
+A longer time for all was not tried: every outage would begin with more posts, when the air is scarcest. The fix costs a slow phone a few seconds' more writes in memory.

@@ -12,5 +12,6 @@
 `live-seen-at-a-busy-hub-on-slow-links` has 30 phones. It fails on 12 seeds of 12 without the second part, and on none with it. With a delay of 0.5 s it is 11 and 1: links and disks can then take the whole 2 s, and a batch waits up to 0.3 s more.
 
 **Open, and not tried.** The 37 s at 2,000 phones is a full channel. A full hub's refusal costs a handshake, and the gap after each handshake is what keeps a large site's dials from filling the air. Shortening it needs a drill of over 512 phones. Pocketed phones were not worked on.
+`TestAHubOfAVeryLargeSiteShowsRecordsInTime` is expected to fail. It has one group of 390 phones on one channel, and copies fall behind there too.
 
 **Cost.** On a very narrow channel, a small site's posts no longer give way to its copies. They still keep to their rate.

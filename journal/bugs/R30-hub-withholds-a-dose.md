@@ -21,6 +21,6 @@ A form's call has a random number, and the signed answer lists that chart's post
 With 180 phones and 60 writes a second (`channel-jams` without its jam), an outage took 57% of the air, against 55% before. That is one run of each.
 `outage-begins` took 73% against 69%, with the same delays.
 
-**It slows the recovery from a jam (R8).** In `channel-jams`, on a loaded machine, copies took 3 to 13 s at p99 in eight runs before, and 11 to 22 s in five after. Side by side it was 10 against 22 s, and 13 against 20.
+**It seemed to slow the recovery from a jam (R8).** In `channel-jams`, on a loaded machine, copies took 3 to 13 s at p99 in eight runs before, and 11 to 22 s in five after. Side by side it was 10 against 22 s, and 13 against 20.
 The 18 phones that are destroyed there took up to 6 uncopied writes with them, against up to 1. A congested hub now sends only enough words to keep phones heard, which did not measurably help. Nor did leaving out R19's trickle close the gap (8 s against 4).
-The guess is that each new subscription is sent every word afresh. Having it name the words that it has was not tried.
+We guessed that each new subscription is sent every word afresh. A count showed otherwise: in the jam, words and other news were under 3% of the bytes. So they were left alone, and [R8's second fix](R8-a-full-channel-stays-full.md#the-second-fix) went for the rest. Runs of one build differ as much as those figures do.

@@ -33,3 +33,34 @@ A hub whose late proofs come is forgiven, so authors come back to one. A holder 
 
 **Cost.** At 180 phones, a link to a dead hub is closed after 17 s and not 8, though another is used and dialled as soon as before. A whole crew that goes silent together is replaced after 6.5 s and not 2.
 A phone may have no second hub until a jam is over.
+
+## The second fix
+
+Counting bytes by kind in `channel-jams` showed three more ways in which a jam fed itself:
+
+- An author sent a late offer again through the same hub to the same holders, where it could only queue behind the first. The hub sends each five times: 1.5 MB in 4 s, against 0.3 as a rule. It now goes again at once only by another way, and otherwise after up to 10 s.
+- A congested hub sent no batches, but put up to 32 KiB of posts in each answer to a Watch: 2 MB in 4 s. For the first 20 s of congestion at a busy site its answers now have none, unless a dose's form is calling.
+- A phone with no hub could not tell that the channel was full, so it gave up its handshake, and searched. A dial that is answered late now shows it.
+
+| Build | Copied at p99 | Lost with 18 phones |
+| --- | --- | --- |
+| 0.7.0 | 43 s | 3 |
+| Before | 19 s | 2 |
+| [N945's fix](N945-slow-hub-jams-for-good.md), and the third change | 20 s | 4 |
+| That, and only the first | 17 s | 0 |
+| That, and only the second | 19 s | 1 |
+| All three | 5, 4, 5, 26, 12 and 21 s | 1, 0, 0, 1, 2, 0 |
+
+Each figure is one run, at a load of 100 to 200 on 32 cores. The last row's first three builds were drafts. Its spread is as wide as most gaps between rows, so those show little.
+In two of its slow runs the good hub stepped down by mistake; the third was not traced.
+
+With 5 s of no Wi-Fi in real time, 40 s into an outage, copies took 13 s at p99, and had caught up 20 s later. On 0.7.0 they took 28 s, and were still behind after a minute.
+
+**Tests.** `TestALateOfferGoesAgainAtOnceOnlyByAnotherWay`, `TestAHubOnAFullChannelAnswersWithNoPostsForAWhile` and `TestAPhoneWhoseDialIsAnsweredLateWaitsForThatHub`.
+
+**What we left out.** Gathering a congested hub's replies for longer made no clear difference (3.6 s, one run). Nor did more patience with dials that nothing had answered, which would only delay passing over a dead hub.
+
+**Still open.** Colleagues' records take a minute or more to catch up, since copies come first. In that last drill it was 108 s at p99, and 83 on 0.7.0. `TestACrowdCatchesUpSoonAfterASpellWithNoWifi` is expected to fail.
+
+**Cost.** At a site of 24 phones or more, an offer that a phone's only hub really loses goes again up to 10 s later. While a hub's answers have no posts, its members' apps count colleagues as unheard.
+On five seeds of the tests' crowd, that change alone cut the sum of the waits for copies by 5 to 43%, and raised that for colleagues' records by 11 to 47%. We kept it, since only an uncopied write can be lost.
