@@ -31,12 +31,16 @@ type Phone interface {
 	OwnWrite(event.ID) (e event.Event, ok bool)
 	// LastSaved gives the last few writes that became safe, and the highest position of those before them.
 	LastSaved() (writes []event.Event, before event.Position)
-	// Settled is a position that the last server had long enough for every open app to reach.
+	// Settled is a position that a server had long enough for every open app to reach.
 	Settled() event.Position
 	// Outside gives the newest records from the API that the phone holds.
 	Outside() []event.Entry
-	// Opened is the charts of other wards that its app has lately shown.
-	Opened() silence.Opened
+	// Visit names the charts of other wards that its app has lately shown.
+	Visit() silence.Visit
+	// ListedVisitors gives the lists that servers have sent it.
+	ListedVisitors() []wire.Visitors
+	// KeepWords stores some, in place of the last, for the next boot's Recall.
+	KeepWords([]wire.Heard)
 }
 
 // A Link numbers one connection to another phone.
@@ -121,15 +125,19 @@ type View struct {
 	pool     pool
 	heard    map[event.PhoneID]hearing
 	fetched  map[post.Topic]bool // the topics that a member has been asked for since the last trim
-	unposted event.Position      // the last that any hub has named; see Unposted
+	unposted event.Position      // the last that any peer has named; see Unposted
 	words    words
 	calls    []call
-	outside  map[post.Topic]event.Position
+	listed   []wire.Visitors // see ListedVisitors
+	outside  map[post.Topic][]wire.Outside
+	outsides int  // how many that holds
 	searched bool // the phone has added its own to those, since it last had a server
 	author   author
 	screens  screens
 	paid     time.Duration // by clock, when the batches so far would have crossed the air, at the rate that they are allowed
 	trickled time.Duration // the same, of those that trickle lets through
+
+	keepsVisitors bool // the phone has some of their words stored
 }
 
 // A peer is the phone at the other end of a link.
@@ -163,12 +171,13 @@ func (v *View) TopicsOf(e *event.Event) []post.Topic {
 // Clear forgets every post and subscription.
 func (v *View) Clear() {
 	v.pool, v.heard, v.fetched = newPool(), map[event.PhoneID]hearing{}, map[post.Topic]bool{}
-	v.unposted, v.outside, v.searched = event.Position{}, map[post.Topic]event.Position{}, false
+	v.unposted, v.outside, v.outsides, v.searched = event.Position{}, map[post.Topic][]wire.Outside{}, 0, false
 	v.words = words{of: map[event.PhoneID][]*word{}, owed: map[post.Topic]map[event.ID]bool{}, signed: v.words.signed}
-	v.author, v.hub, v.uplink, v.keepUntil = author{}, false, nil, 0
+	v.author, v.hub, v.uplink, v.keepUntil, v.listed = author{}, false, nil, 0, nil
 	for _, p := range v.peers {
 		p.feed, p.watch = feed{}, nil
 	}
+	v.keepVisitors()
 }
 
 // Advance gives the time. It comes before any other input.

@@ -51,10 +51,10 @@ func (v *View) signWord() {
 	saved, unposted := v.cfg.Phone.LastSaved()
 	calls, asked := v.callsToAnswer()
 	next := post.Word{Phone: v.cfg.Self, Boot: v.cfg.Boot, Calls: calls, Unposted: unposted, Listed: v.listOwn(saved, asked)}
-	next.Opened = v.cfg.Phone.Opened()
+	next.Visit = v.cfg.Phone.Visit()
 	last := v.words.latest(v.cfg.Self)
 	if last != nil && v.clock-last.came < signEvery && last.Unposted == unposted && slices.Equal(last.Listed, next.Listed) &&
-		last.Opened == next.Opened && (len(next.Calls) == 0 || slices.Equal(last.Calls, next.Calls)) {
+		last.Visit == next.Visit && (len(next.Calls) == 0 || slices.Equal(last.Calls, next.Calls)) {
 		return
 	}
 	v.words.signed++
@@ -136,11 +136,16 @@ func (v *View) takeWord(phone event.PhoneID, signed post.SignedWord) {
 	if err != nil || opened.Phone != phone || slices.ContainsFunc(all, func(w *word) bool { return w.Boot == opened.Boot && w.Number >= opened.Number }) {
 		return
 	}
+	wasVisitor := len(all) > 0 && v.words.latest(phone).Visit.Opened != ""
+	sameVisit := len(all) > 0 && v.words.latest(phone).Visit == opened.Visit
 	all = slices.DeleteFunc(all, func(w *word) bool { return w.Boot == opened.Boot })
 	w := &word{Word: opened, signed: signed, came: v.clock}
 	v.words.of[phone] = append(all[max(len(all)+1-bootsKept, 0):], w)
 	v.noteOwed(w)
 	v.passOnAnswers(w)
+	if !sameVisit && (wasVisitor || w.Visit.Opened != "") {
+		v.keepVisitors()
+	}
 }
 
 // noteOwed notes which of a word's posts the screens need, and lack.

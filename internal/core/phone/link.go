@@ -259,6 +259,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.pocket.newsAt = now.Mono
 	case *wire.Presence:
 		p.link.farewell = *m == p.link.presence
+	case *wire.Visitors:
+		p.onVisitors(m)
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:
@@ -267,6 +269,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onErase(m)
 	case *wire.AskExcluded:
 		p.onAskExcluded(now, m)
+	case *wire.DropExcluded:
+		p.onDropExcluded(m)
 	case *wire.AskDirectory:
 		p.onAskDirectory(now, m)
 	case *wire.AskOutbox:
@@ -333,8 +337,6 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetAside(m)
 	case *wire.KeepDocket:
 		return p.onKeepDocket(m)
-	case *wire.DropExcluded:
-		p.onDropExcluded(m)
 	case *wire.Directory:
 		p.onDirectory(m)
 	case *wire.Plan:

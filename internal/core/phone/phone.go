@@ -105,6 +105,7 @@ type Phone struct {
 	charts      *charts
 	remnants    remnants
 	settled     settled
+	visitors    []wire.Visitors
 	recall      recall
 	accessLog   accessLog
 	role        role
@@ -188,6 +189,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		return nil, err
 	}
 	p.loadAnchored()
+	p.loadSettled()
 	p.carried = carry.Open(st)
 	p.accessLog = openAccessLog(st)
 	p.charts = openCharts(st)
@@ -214,6 +216,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.withholdExcluded()
 	p.openMesh()
+	p.loadVisitors()
 	p.outbox.safe = loadSafeWrites(st, p.outbox.saved.newest)
 	return p, nil
 }

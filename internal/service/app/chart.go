@@ -56,6 +56,7 @@ type UnitChart struct {
 }
 
 func (a *App) chart(q Query) Chart {
+	a.fileIfJustStarted()
 	if a.open.patient == nil || a.open.key != q.Key {
 		p, _ := a.site().Patient(q.Key) // reading the chart cache cannot fail
 		a.open.take(q.Key, p.Chains, p.Timeline)
@@ -101,8 +102,8 @@ func (a *App) unitChart(q Query) UnitChart {
 	u, _ := a.site().Blood().Unit(q.Key)
 	a.open.take(q.Key, u.Chains, u.Timeline)
 	a.open.related = append(a.open.related, u.PatientChains...)
-	if short, has := u.ShortLabel(); has {
-		a.open.related = append(a.open.related, a.files().Kin(short)...)
+	for _, other := range u.OtherLabels() {
+		a.open.related = append(a.open.related, a.files().Kin(other)...)
 	}
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)

@@ -27,6 +27,7 @@ const (
 type pace struct {
 	synced time.Time
 	unread int           // entries
+	filed  bool          // the engine's runs have been looked at since this start
 	lacks  phrase.Phrase // as the screens were last told
 	copied int           // writes of the outbox, likewise
 	// subscribed is the app's version when the engine was last told which topics the screens rest on.
@@ -56,7 +57,8 @@ func (a *App) Work(on Occasion) (Status, error) {
 	defer a.working.Unlock()
 	a.mu.Lock()
 	status, save, err := a.work(on)
-	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || save
+	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || a.visits.unsynced || save
+	a.visits.unsynced = false
 	cache := a.cache
 	a.mu.Unlock()
 	if save {
@@ -72,7 +74,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	until := time.Now().Add(stint)
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
 		p.SetShown(on.Visible)
-		p.SetOpened(a.visited())
+		p.SetOpened(a.visits.opened())
 	})
 	engine := a.host.Status()
 	if engine.Self.Revoked {
@@ -96,7 +98,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	}
 	a.keepInTouch(on, engine)
 	a.keepSubscribed(engine)
-	a.file(until, func(it runstore.Item) bool { return it.Span.Len() <= smallItem })
+	a.file(until, isSmall)
 	if on.Focus != nil {
 		a.fetch(a.open.entities)
 		unread := a.fileFor(until, a.open.entities)
@@ -186,6 +188,15 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 	}
 }
 
+func isSmall(it runstore.Item) bool { return it.Span.Len() <= smallItem }
+
+// fileIfJustStarted gives a chart that is opened before the first Work what the last save left out.
+func (a *App) fileIfJustStarted() {
+	if !a.pace.filed && !a.host.Status().Self.Revoked {
+		a.file(time.Now().Add(10*stint), isSmall)
+	}
+}
+
 // fileFor is file for the items that could have something of some charts. The list speaks for those that it covers.
 func (a *App) fileFor(until time.Time, charts []event.Entity) (unread bool) {
 	list, _ := a.files().List()
@@ -196,14 +207,14 @@ func (a *App) fileFor(until time.Time, charts []event.Entity) (unread bool) {
 // file reads items that are new to the chart cache, oldest first, so that a patient's ward is known before their doses.
 // It reports whether it had no time for some that were wanted.
 func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread bool) {
-	self := a.host.Status().Self
+	self, files := a.host.Status().Self, a.files() // opening those takes the engine
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
 		ours := func(e *event.Entry, entity int) bool {
 			author, _ := p.Roster().Member(e.ID.Phone)
 			return keeps(e, entity, author, self)
 		}
-		a.pace.unread = 0
-		for _, it := range a.files().Unread(a.readableItems(p)) {
+		a.pace.unread, a.pace.filed = 0, true
+		for _, it := range files.Unread(a.readableItems(p)) {
 			if !wanted(it) || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
 				unread = unread || wanted(it)
@@ -212,6 +223,9 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 			}
 		}
 	})
+	if a.pace.unread == 0 && files.RefileFetched(now()) {
+		a.saving.unsaved = true
+	}
 	return unread
 }
 
