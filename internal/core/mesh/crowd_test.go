@@ -200,7 +200,7 @@ func (c *crowd) connect(member *crowdPhone, number Link, hub *crowdPhone) {
 		}
 		roundTrip(600, func() {
 			c.cross(near, 300, func(*linkEnd) {
-				c.cross(far, 150, func(*linkEnd) { member.Mesh.Opened(c.clock(), number, binding) })
+				c.cross(far, 150, func(*linkEnd) { member.Opened(c.clock(), number, binding) })
 				far.number = hub.Accepted(c.clock(), binding)
 				hub.ends[far.number] = far
 			})
