@@ -148,7 +148,7 @@ func (c *Chart) overruling(d dispute) *record.Record {
 }
 
 // raiseOverruled raises a discharge that was overruled so long afterwards that the patient may have left and come back.
-// The triage, orders, blood, operations and fluids from before it would then be those of another stay.
+// All from before it would then be of another stay, even the vital signs, which not every reader keeps.
 func (c *Chart) raiseOverruled(in *record.Inbox) {
 	if len(c.disputes) == 0 || c.Last().Discharge != nil {
 		return
@@ -159,8 +159,7 @@ func (c *Chart) raiseOverruled(in *record.Inbox) {
 		return
 	}
 	timeToReturn := d.discharge.UncheckedTime() || move.UncheckedTime() || move.CareTime()-d.discharge.CareTime() > record.CloseCare.Milliseconds() || move.CareTime() < d.discharge.CareTime()
-	carriedOver := func(r *record.Record) bool { return !c.WroteAfter(r, d.discharge) || !c.surelyAfter(r, d.discharge) }
-	if timeToReturn && slices.ContainsFunc(c.Last().Records.Of(record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery, record.KindFluids), carriedOver) {
+	if timeToReturn {
 		advice := phrase.Say("alert.overruled")
 		in.Raise(record.AlertStay, advice, record.History{d.discharge}, PlaceInWords)
 	}
