@@ -16,10 +16,14 @@ func (s *Server) lacksOnlyGroups(c *session, dealer *unlock.Dealer) bool {
 	return old.Fingerprint() == s.members.gate.Proof(c).Keys
 }
 
-// noteGroupsDealt notes that the wait goes on, if a phone that is being given keys is of 0.7.0.
+// noteGroupsDealt notes that the wait goes on, if a phone that is being given keys is of an earlier release.
 func (s *Server) noteGroupsDealt(c *session) {
 	if last := s.roster.GroupsDealt(); last != 0 && s.clock.Present()-last <= noteDealEvery.Milliseconds() {
 		return
+	}
+	// Those before 0.7.0 gave no keys at all.
+	if proof := s.members.gate.Proof(c); proof.Keys == 0 && proof.Join == nil && len(s.rescueAddressOf(c)) > 0 {
+		s.groupsDealt = true
 	}
 	for _, dealer := range s.cfg.Dealer.WithEarlier() {
 		s.groupsDealt = s.groupsDealt || s.lacksOnlyGroups(c, dealer)
@@ -28,7 +32,8 @@ func (s *Server) noteGroupsDealt(c *session) {
 
 // barRevoked has every disk locked against revoked phones from now on, once a restart on any shift could still open it.
 func (s *Server) barRevoked() {
-	if s.groupsDealt {
+	// The day must begin even if no phone is ever upgraded.
+	if s.groupsDealt || s.roster.GroupsDealt() == 0 && s.roster.HasPhonesToBar() && s.roster.HasPhonesToUpgrade() {
 		s.groupsDealt = false
 		_ = s.announce(roster.Change{GroupsDealt: s.clock.Present()}) // the term is open, so it cannot fail
 	}
@@ -36,8 +41,7 @@ func (s *Server) barRevoked() {
 		return
 	}
 	keyed, of := s.clients.Answered(s.hasKeys)
-	last := s.roster.GroupsDealt()
-	if keyed == of || keyed >= event.SafeCopies && (!s.roster.HasPhonesToUpgrade() || last != 0 && last <= s.upkeep.accounts.AbsentBefore()) {
+	if keyed == of || keyed >= event.SafeCopies && (!s.roster.HasPhonesToUpgrade() || s.roster.GroupsDealt() <= s.upkeep.accounts.AbsentBefore()) {
 		_ = s.announce(roster.Change{BarRevoked: true})
 	}
 }

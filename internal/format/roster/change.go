@@ -40,7 +40,8 @@ type Change struct {
 	KitChange *KitChange `cbor:"213,keyasint,omitempty"`
 	// Dealing says how far the phones have come in getting a kit's keys.
 	Dealing *Dealing `cbor:"215,keyasint,omitempty"`
-	// GroupsDealt is about when a phone of 0.7.0 was last given its groups' secrets, in Unix milliseconds.
+	// GroupsDealt is about when a phone of an earlier release was last given its groups' secrets, or else when the wait
+	// for such phones began, in Unix milliseconds.
 	GroupsDealt int64 `cbor:"226,keyasint,omitempty"`
 	// BarRevoked says that no more such phones are waited for, so disks are locked against revoked ones from now on.
 	BarRevoked bool `cbor:"227,keyasint,omitempty"`
