@@ -237,3 +237,32 @@ func TestAHolderLearnsOfAWriteThatWasAcceptedInAnEarlierTerm(t *testing.T) {
 		t.Errorf("it is %q", s.told[id])
 	}
 }
+
+func TestAReadersHeldWriteStillAwaitsReviewOnceItsPhoneIsACarersAgain(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c", "away"})
+	s.putAway(phones[3])
+	held := s.allergy(phones[3])
+	check(t, s.server.ChangeRole("away", roster.RoleReader))
+	s.wake(phones[3])
+	s.run(5 * time.Second)
+	check(t, s.server.ChangeRole("away", roster.RoleCarer))
+	s.run(time.Second)
+	for i, fault := range []func(){func() {}, s.restart, s.replace} {
+		fault()
+		s.putAway(phones...)
+		phones[3] = s.boot(phones[3].disk)
+		s.wake(phones...)
+		later := s.allergy(phones[3])
+		s.run(5 * time.Second)
+		s.expectReview(1)
+		if events := s.server.Status().Events; events != i+1 || s.told[later] != event.Safe {
+			t.Fatalf("after %d later writes there are %d events, and the last is %q", i+1, events, s.told[later])
+		}
+	}
+	check(t, s.server.AcceptEvents(s.expectReview(1)))
+	s.putAway(phones[3])
+	s.wake(phones[3])
+	if s.run(5 * time.Second); s.told[held] != event.Safe {
+		t.Errorf("once accepted, it is %q", s.told[held])
+	}
+}

@@ -51,6 +51,14 @@ type RoleChange struct {
 }
 
 func (r *Roster) changeRole(change RoleChange, written stretch.Ranges, stamped event.Spans) {
+	if r.heldForRole == nil {
+		r.heldForRole = map[event.ID]bool{}
+	}
+	for id := range r.reviewed {
+		if id.Phone == change.Phone && r.RoleForbids(id) {
+			r.heldForRole[id] = true
+		}
+	}
 	for i := range r.members {
 		if m := &r.members[i]; m.Phone == change.Phone {
 			m.Role = change.Role
@@ -61,10 +69,11 @@ func (r *Roster) changeRole(change RoleChange, written stretch.Ranges, stamped e
 }
 
 // RoleForbids reports whether a write must stay out of the history until an operator accepts it, because its phone is
-// not a carer's. A write that the phone was known to have made while it was one is allowed.
+// not a carer's, or was not when the write was held. A write that the phone was known to have made while it was one is allowed.
 func (r *Roster) RoleForbids(id event.ID) bool {
 	i, listed := r.byLine[id.Phone]
-	return listed && !r.members[i].Role.Writes() && !r.members[i].WrittenAsCarer.Has(id) && !r.reviewed[id]
+	byPresentRole := listed && !r.members[i].Role.Writes() && !r.members[i].WrittenAsCarer.Has(id)
+	return (byPresentRole || r.heldForRole[id]) && !r.reviewed[id]
 }
 
 // MayWrite reports whether the phone is a carer's, and is not revoked.
