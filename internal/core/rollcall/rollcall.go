@@ -10,7 +10,7 @@
 //  2. AsOf is never later than a time at which each heard phone had nothing left to hand over. Where clocks or delays leave
 //     doubt, it is the earlier time, which is still true.
 //  3. The wait for phones ends when most of the roster or of the last shift has been heard, or after a sync period. Care
-//     cannot wait for a phone that has gone home.
+//     cannot wait for a phone that has gone home. A closed mission's server that has all of the archive waits for none.
 //  4. Once that wait is over it does not begin again, even in a new term. Only the claim of "whole" starts afresh.
 package rollcall
 
@@ -63,8 +63,15 @@ func (r *RollCall) Review() bool {
 	if r.terms.Open() == 0 || r.terms.Listening() || of == 0 && r.history.Roster.Torn() { // the roster may be empty only because it is damaged
 		return false
 	}
-	r.over = heard == of || 2*heard > of || r.terms.Listened() > r.syncPeriod || r.lastShiftHeard()
+	r.over = heard == of || 2*heard > of || r.terms.Listened() > r.syncPeriod || r.lastShiftHeard() || r.onlyErasingLeft()
 	return r.over
+}
+
+// onlyErasingLeft reports whether the mission is closed, and the server has all that was archived.
+// The phones that are still listed are then those that were away, so a majority of them would never answer.
+func (r *RollCall) onlyErasingLeft() bool {
+	known := r.history.Roster
+	return known.Closed() && r.history.Ledger.Held(known.Archived()).Len() == known.Archived().Len()
 }
 
 func (r *RollCall) heard() (n, of int) {

@@ -249,3 +249,29 @@ func TestAClosedSitesReplacementSaysThatItLacksWhatWasErased(t *testing.T) {
 		s.pass(time.Hour)
 	}
 }
+
+func TestARestartAfterAClosingWaitsForNoPhoneThatHasYetToEraseItself(t *testing.T) {
+	s := sharingSite(t, 6, 0)
+	s.write(7)
+	s.syncAll()
+	for _, away := range s.phones[:2] {
+		s.unplug(away)
+	}
+	s.closeMission(s.archive())
+	s.expectErased(s.phones[2:]...)
+	s.restart()
+	s.run(5 * time.Second)
+	if st := s.server.Status(); st.State != server.CaughtUp || len(st.Unheard) != 2 {
+		t.Fatalf("it is %s, and has not heard %v", st.State, st.Unheard)
+	}
+	s.closeMission(s.archive())
+
+	for _, name := range []string{"x", "y", "z"} {
+		s.joinWith(must(s.server.Invite(name, "A", true)))
+	}
+	s.run(5 * time.Second)
+	s.restart()
+	if s.run(5 * time.Second); s.server.Status().State != server.Rebuilding {
+		t.Error("it did not wait for the phones that were enrolled after the closing")
+	}
+}
