@@ -80,6 +80,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	for _, id := range report.Aside {
 		tell(cmd, "left out: %s, which was set aside or waits on a revoked phone", id)
 	}
+	for _, path := range report.Empty {
+		tell(cmd, "passed over: %s, which has no phone in it; it may have been retired, and erased itself", path)
+	}
 	if len(report.Unread) > 0 {
 		tell(cmd, "these phones were not given, and may hold more: %s", strings.Join(report.Unread, ", "))
 	}

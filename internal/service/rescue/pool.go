@@ -65,6 +65,7 @@ type Report struct {
 	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
+	Empty      []string   // folders that were given, and have no phone in them
 	Aside      []event.ID // left out: refused by a server, rejected by an operator, or at odds with another copy
 	Damage     []string
 }

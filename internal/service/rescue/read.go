@@ -16,6 +16,9 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
+// errEmpty is for the folder of a phone that has retired, and so has nothing that others lack.
+var errEmpty = errors.New("there is no phone in that folder; it may have been retired, and erased itself")
+
 // Read merges one or more phones, each given as its folder or as its rescue file. The kit may be nil.
 func Read(paths []string, k *kit.Kit) (*History, error) {
 	var pool Pool
@@ -34,6 +37,10 @@ func Read(paths []string, k *kit.Kit) (*History, error) {
 	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
 	for _, path := range paths {
 		b, err := readPhone(path, consent)
+		if errors.Is(err, errEmpty) && len(pool.report.Empty) < len(paths)-1 {
+			pool.report.Empty = append(pool.report.Empty, path)
+			continue
+		}
 		for i, carried := range b.Carried {
 			b.Carried[i], _ = carried.Unlock(openers...) // one that stays locked is reported as missing
 		}
@@ -63,6 +70,9 @@ func readPhone(path string, consent consent) (bundle.Bundle, error) {
 		}
 		return consent.open(file)
 	}
+	if entries, err := os.ReadDir(path); err == nil && len(entries) == 0 {
+		return bundle.Bundle{}, errEmpty
+	}
 	if !folder.IsPhone(path) {
 		return bundle.Bundle{}, errors.New("it is not a phone's folder")
 	}
@@ -72,9 +82,12 @@ func readPhone(path string, consent consent) (bundle.Bundle, error) {
 	}
 	defer st.Close()
 	p, err := phone.Open(st, phone.Config{LeaveUnreadableWrites: true}) // its note of a new boot stays in memory
-	if errors.Is(err, phone.ErrNotEnrolled) && phone.LostIdentity(st) {
+	switch {
+	case errors.Is(err, phone.ErrNotEnrolled) && phone.LostIdentity(st):
 		return readNameless(st, path)
-	} else if err != nil {
+	case errors.Is(err, phone.ErrNotEnrolled):
+		return bundle.Bundle{}, errEmpty
+	case err != nil:
 		return bundle.Bundle{}, err
 	}
 	return bundle.Of(p), nil

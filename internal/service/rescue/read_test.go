@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 
 	"lifeboat/internal/core/phone"
@@ -33,5 +34,25 @@ func TestWritesAreReadAfterTheStoreHasClearedAwayADamagedIdentity(t *testing.T) 
 	must(t, err)
 	if history.Events != 1 {
 		t.Errorf("%d writes were rescued, not 1", history.Events)
+	}
+}
+
+func TestTheFolderOfAPhoneThatHasErasedItselfIsNamedAndPassedOver(t *testing.T) {
+	erased, startedAgain, working := t.TempDir(), t.TempDir(), t.TempDir()
+	for _, dir := range []string{startedAgain, working} {
+		st, err := folder.OpenPhone(dir, diskstore.Options{})
+		must(t, err)
+		if dir == working {
+			must(t, phone.Create(st, wire.Invitation{}, rand.Reader))
+		}
+		must(t, errors.Join(st.Sync(), st.Close()))
+	}
+	history, err := Read([]string{erased, working, startedAgain}, nil)
+	must(t, err)
+	if !slices.Equal(history.Empty, []string{erased, startedAgain}) {
+		t.Errorf("it names %v as empty", history.Empty)
+	}
+	if _, err := Read([]string{erased, startedAgain}, nil); !errors.Is(err, errEmpty) {
+		t.Errorf("with no other phone: %v", err)
 	}
 }
