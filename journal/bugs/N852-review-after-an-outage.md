@@ -12,4 +12,8 @@
 
 **Test.** `TestAReviewKeepsTheOrderThoughAnEarlierWriteWasStampedAgain`.
 
-**Left.** A note holds 64 ids. With more resent writes between two accepted events it has only each boot's last, and with over 64 boots the events stay last. So they do if an earlier page is still absent at the acceptance.
+**More boots.** With over 64 resent writes between two accepted events, the note has only each boot's last. It used to stop at 64 of those, and now takes as many as the event has room for.
+That is about 140 where the event has few edges: `TestAReviewKeepsTheOrderThoughManyPhonesSentAWriteAgain`.
+
+**Left.** The ids of 180 boots take 2,340 bytes, and an event's fields may have 2,048. The resent writes are sealed, so no other entry can take the rest. `TestAReviewKeepsTheOrderThoughEveryPhoneOfASiteSentAWriteAgain` is expected to fail.
+The events also stay last if an earlier page is absent at the acceptance. That page may or may not have a resent write's first stamp, and the server has the same evidence either way. Taking such a write back is what failed at seed 7320666.

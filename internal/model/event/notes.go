@@ -115,10 +115,11 @@ func (e *Event) NoteFollows(ids []ID) bool {
 	for _, id := range ids {
 		value = AppendEdge(value, id)
 	}
-	return len(ids) <= MaxFollows && e.note(TagFollows, value)
+	const otherNotes = 128 // its place, and what a stamp adds
+	return len(e.Fields)+len(value) <= MaxFields-otherNotes && e.note(TagFollows, value)
 }
 
-// MaxFollows leaves room for an event's other notes.
+// MaxFollows is how many ids are sure to fit beside an event's edges. About twice as many fit where it has few.
 const MaxFollows = 64
 
 // Follows returns what NoteFollows recorded.
