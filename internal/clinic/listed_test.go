@@ -17,6 +17,7 @@ type lateStamp struct {
 	kind, key       string
 	restarts, onApp bool
 	noted           bool // the server has said where it goes, as those since 0.6.0 do
+	linkElsewhere   bool // the phone's first write after its first restart was on another chart
 }
 
 func (c lateStamp) fault() string {
@@ -43,6 +44,10 @@ func (c lateStamp) fault() string {
 			s.Entries[i].Moved = nil
 		}
 	}
+	if c.linkElsewhere {
+		s.Entries[1].ID.Counter, s.Entries[1].After = 2, event.ID{}
+		written[1], s.Entries[2].After = s.Entries[1].ID, s.Entries[1].ID
+	}
 	if c.noted {
 		s.Entries[0].NoteOvertaken(s.Entries[1].Listed())
 		order.Arrange(s.Entries[:1])
@@ -66,6 +71,7 @@ func TestARecordThatWasStampedLateKeepsItsPlaceAmongTwoSpellings(t *testing.T) {
 		{kind: "triage", key: "P1"},
 		{kind: "triage", key: "P1", onApp: true},
 		{kind: "triage", key: "P1", restarts: true},
+		{kind: "triage", key: "P1", onApp: true, restarts: true},
 	} {
 		if fault := c.fault(); fault != "" {
 			t.Errorf("%+v: %s", c, fault)
@@ -74,12 +80,12 @@ func TestARecordThatWasStampedLateKeepsItsPlaceAmongTwoSpellings(t *testing.T) {
 }
 
 func TestAnAppPlacesALateRecordThatIsAloneInItsChain(t *testing.T) {
-	if fault := (lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true, noted: true}).fault(); fault != "" {
+	if fault := (lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true, linkElsewhere: true, noted: true}).fault(); fault != "" {
 		t.Error(fault)
 	}
 }
 
 func TestAnAppPlacesALateRecordThatRelease060Stamped(t *testing.T) {
-	fault := lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true}.fault()
+	fault := lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true, linkElsewhere: true}.fault()
 	knownbug.Expect(t, "N329", fault == "", "%s", fault)
 }

@@ -17,3 +17,11 @@ A merged chart was out of order in the same way, with needless disputes.
 
 **The rest.** An app that had the event from a sync, and had not reached a server since, listed it last. The server now notes on such an event where it goes: see [the design](../imports-keep-their-order.md).
 The tests are `TestALateRecordThatIsAloneInItsChartSaysWhereItGoes` and `TestAnAppPlacesALateRecordThatIsAloneInItsChain`.
+
+## What 0.6.0 stamped
+
+Such an event has no note. But the link of its phone's next boot may be on another chain of the same chart, and the fold now follows that (`record/listed.go`). The old expected failure is now a case of the first test above.
+
+**It cannot be fixed where the link is on a chart that the app lacks.** A phone wrote yellow, restarted and wrote green and red, and the yellow was stamped late. Or it wrote green and red, restarted and wrote yellow.
+With a clock to match, and the links on other charts, the app has the same entries in both until it reaches a server. It has an alert only if the yellow is the earlier by its clock.
+`TestAnAppPlacesALateRecordThatRelease060Stamped` now has its link elsewhere, and is expected to fail.

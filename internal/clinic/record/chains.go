@@ -50,6 +50,7 @@ func (c Chains) Together() History {
 	if len(all) == 1 {
 		return all[0]
 	}
+	noteLinks(all)
 	h := WeaveAll(all).inCausalOrder()
 	h.Strike()
 	return h
