@@ -99,6 +99,7 @@ type importer struct {
 	term     event.Term // of the last line, in the old site
 	fitting  *fitting   // nil unless some of that site's records are here already
 	fitsAll  bool       // the lines are out of order, so even one that goes last needs a place
+	oldLinks oldLinks
 	// unnoted leads from the file's positions to this site's, for events that are here with no note of the former.
 	unnoted order.Placements
 	resent  [][]event.Position // the stamps of each line so far that had more than one
@@ -249,6 +250,7 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 	}
 	im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
 	im.noteSound(at)
+	im.oldLinks.pass(&line)
 	im.events++
 	return nil
 }
@@ -260,6 +262,9 @@ func (im *importer) makeWayFor(s *server.Server, line *Line) error {
 		line.NotePlace(place)
 		if !im.survey.HasLinks && line.ID.Phone != 0 {
 			line.NoteLinkUnknown()
+			if late, is := im.oldLinks.late(line); is && !im.fitsAll && s.Has(late) {
+				line.NoteFollows([]event.ID{late})
+			}
 		}
 		return nil
 	}
