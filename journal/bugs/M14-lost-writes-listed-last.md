@@ -15,3 +15,12 @@ Writes that a phone sends itself are left alone: it has not lost those, and a ha
 **Test.** `TestWritesThatARestoredPhoneLostAreListedBeforeItsLaterOnes`.
 
 **Cost.** About 25 bytes on each such entry, before compression.
+
+## Why two leaders cannot be fixed
+
+Leaders A and B each have three phones, and cannot hear each other. A makes X safe, and B makes Y safe. In one history X is safe before Y is sent, and in the other Y is safe before X is sent.
+Shift one side's clocks to match, and every server and phone has the same inputs in both. So any rule lists them one way, and is wrong once. Refusing either write would stop care on a side that may be the only one left.
+
+Weaving the two terms by their stamps would be right where both clocks are. It would be wrong after an ordinary replacement with a slow clock, which is right today. It was not built.
+
+`TestAWriteIsListedAfterOneThatAnotherLeaderHadMadeSafe` is expected to fail.

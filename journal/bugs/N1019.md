@@ -14,3 +14,5 @@
 
 **Cost.** Two kinds of message, and some tens of bytes for each held event at each connection. A mirror at headquarters now has held and rejected records too.
 As on the stick, the stamp of an entry whose position is valid and vacant is not copied. If a spare accepts it, it gets a new position.
+
+It is still listed in its place. `TestAnEntryThatASpareAcceptsGoesBackToItsOwnPosition` requires that, and is expected to fail on the position.

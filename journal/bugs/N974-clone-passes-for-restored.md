@@ -9,3 +9,12 @@
 **Left.** Where no stamp shows the step, a clone with a slow clock and a restored phone leave the same records. Nothing is lost.
 
 **Tests.** The story `clone-writes-after-the-clocks-go-back`. `TestStoriesOfKnownBugs` has the rest, expected to fail.
+
+## Seed 41038188
+
+This is the same bug. Every phone's clock was a year fast, and a clone's had been put right. The phone wrote, the clone wrote ten seconds later, and holders brought the clone's write. By its time it was a year older, so it was listed first.
+
+**Tried.** The server believed no clock that was over a day ahead of its own, unless both were. That mended the seed. But its shortest story still failed on 100 seeds of 100.
+It would also list a restored phone's lost writes last if its clock had jumped ahead, and a restore is commoner than a clone. It was not kept.
+
+`TestAClonesWriteKeepsItsPlaceThoughItsTwinsClockIsFast` has that story, and is expected to fail.

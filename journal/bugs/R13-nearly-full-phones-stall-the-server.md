@@ -22,3 +22,5 @@ Late in that rebuild, two thirds of the CPU went on compressing parts of pages a
 The memory is within 1 GiB by little. With all 12 million events and ordinary budgets, an earlier build took 1,043 MiB.
 
 **Wrong guess.** Two earlier runs had also given up on a phone, after 65,536 and 1.6 million writes, and were put down to the machine's load. They had no profile, so whether they met this is not known.
+
+`TestAPageIsCompressedOnlyOnceMoreForKeepersWithNoRoomForAllOfIt` counts that compressing, and is expected to fail: each entry is done three times over. It measures neither time nor memory.

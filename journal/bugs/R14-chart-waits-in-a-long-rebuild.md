@@ -37,3 +37,5 @@
 
 A chart outside the snapshot waits for its own pages, and a long stay has many. No snapshot can say who is in care before the server has worked that out.
 If the server dies before any phone has synced, nothing says which pages a chart is in, so any absent page could have its allergy.
+
+`TestALongStayComesEarlyThoughNoPhoneHasASnapshot` is expected to fail: the chart waits for all 80 pages.

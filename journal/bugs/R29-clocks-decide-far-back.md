@@ -8,6 +8,15 @@
 Beyond eight terms, a record is in doubt if its server had not heard of the other's term.
 
 **Open.** The newer leader may have heard of the older's term, and then open eight more while the older still leads. Nothing stored tells that from eight restarts.
-An alert on every record over eight terms back would fire on ordinary days. Each opening could note how far the ninth term had come, but an API write could then never replace a record beyond that. Neither was built.
+An alert on every record over eight terms back would fire on ordinary days. Each opening could note how far the ninth term had come, but an API write could then never replace a record beyond that. The second was not built.
 
 **Tests.** `TestAnotherLeadersReadingIsInDoubtHoweverManyAreListedAfterIt`, and the next, whose last check is expected to fail.
+
+## An attempt that failed
+
+The fold was made to believe no clock beyond eight terms. The open case then had its alert, and the fold's other tests passed.
+But on one server with nine plain restarts, three of six pairs of records gained a false alert: an API caller's triage, its vitals, and vitals from a second phone. Stored charts would gain them at the upgrade.
+The later record names the same eight terms in both histories, and each opening says that it had heard of the old one. So a rule that alerts in one alerts in both. It was not kept.
+
+`TestARecordReplacesOneFromManyRestartsAgoWithNoAlert` now guards the ordinary case for one author.
+A second phone's triage is in dispute after nine restarts with or without this change, if it was not written from a chart.

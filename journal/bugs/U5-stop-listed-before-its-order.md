@@ -11,3 +11,13 @@
 **Tests.** `TestRecordsThatStaffWroteInTurnWithNoServerAreListedInTurn` and `TestARecordIsListedAfterAllThatItsAuthorWasShown`. The independent check holds every export to its edges.
 
 **Cost.** A backlog is about 3% larger. Decoded pages note their edges, so all are decoded once more after the upgrade. Outages that 0.7.0 stored are listed by the edges that they have, so their exports can change order.
+
+## What stays open
+
+**A record between two is lost.** C names only B, and B is destroyed. Whether B had named A, or A came after C, the surviving records are the same. So only more edges can fix it.
+That was the first attempt above, which added 76% where 10% is allowed.
+
+**A write follows over 16 records** of which none had seen another. With the limit raised to 180, a write after 17 was in order.
+But an edge takes 13 bytes, so from 158 the write's fields are too large to be valid, and near that they leave no room for a server's notes. Release 0.7.0 also takes an event with 17 for malformed. It was not kept.
+
+The two tests in `clinic/shown_known_test.go` are expected to fail.
