@@ -105,6 +105,7 @@ type Phone struct {
 	charts      *charts
 	remnants    remnants
 	settled     settled
+	visitors    []wire.Visitors
 	recall      recall
 	accessLog   accessLog
 	role        role
@@ -188,6 +189,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		return nil, err
 	}
 	p.loadAnchored()
+	p.loadSettled()
 	p.carried = carry.Open(st)
 	p.accessLog = openAccessLog(st)
 	p.charts = openCharts(st)
@@ -214,6 +216,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.withholdExcluded()
 	p.openMesh()
+	p.loadVisitors()
 	p.outbox.safe = loadSafeWrites(st, p.outbox.saved.newest)
 	return p, nil
 }
@@ -236,12 +239,12 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
-	notice, repeated, err := p.outbox.recorded(w.Form)
+	notice, repeated, err := p.recorded(w)
 	if err != nil {
 		return event.ID{}, err
 	}
 	if !repeated {
-		if w, err = p.asAuthored(w); err != nil {
+		if w, err = p.asAuthored(w, p.outbox.next); err != nil {
 			return event.ID{}, err
 		}
 		notice = p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Fields: p.fieldsOf(w, now), Body: w.Body}, w.Form)
