@@ -13,3 +13,7 @@ form displaces one of another form.
 **Rejected.** Dropping every row of another form: capsules with no row of their own would have escaped the tablets' maximum.
 
 **Test.** `TestAMaximumHoldsHoweverItsDrugIsWritten`.
+
+**The first fix did harm,** as a second tester showed. It took a bolus to rule out an injection, so a child's bolus escaped the
+injection's maximum by weight. And it gave "Sevredol injection" its oral row. Only forms with known routes now rule each other out,
+and a dose's own form comes before its name's row.

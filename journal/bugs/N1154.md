@@ -6,7 +6,7 @@
 
 **Cause.** Any word that had not been read from the structure was taken for a possible timing.
 
-**Fix.** Common words for how and why a drug is given are known to say nothing of when (`howAndWhy` in drugs/fhirtiming.go).
+**Fix.** Common words for how and why a drug is given are known to say nothing of when (drugs/fhirtiming.go). A word for why counts only in an order that is marked as needed.
 
 **Rejected.** Listing the words of timing instead. One that the list lacked, in any language, would turn a course into a single dose in
 silence. As it is, a word that is not listed still costs an alert, and the order is shown as it was written.
@@ -14,3 +14,6 @@ silence. As it is, a word that is not listed still costs an alert, and the order
 **Test.** `TestAFHIROrdersWordsAreNeverDropped`.
 
 **Also tried.** A regular expression for "over 5 minutes" made the app 0.1 MB larger, so the words are matched.
+
+**The first fix did harm.** It took words for why in any order. A second tester showed that diazepam "10 mg for seizure over 5
+minutes" was then one dose, due now.

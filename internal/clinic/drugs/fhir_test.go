@@ -20,6 +20,8 @@ func TestAFHIROrdersWordsAreNeverDropped(t *testing.T) {
 		`"patientInstruction":"Take with food",` + start:                     "once",
 		`"patientInstruction":"Take with meals",` + start:                    "unknown",
 		`"text":"Infuse at 200 ml/h",` + rate:                                "infusion",
+		`"text":"1 g for seizure over 5 minutes"`:                            "unknown",
+		`"text":"1 g for breakthrough pain",` + start:                        "unknown",
 		`"text":"IV at 200 ml/h",` + rate:                                    "infusion",
 		`"text":"1 g as needed","asNeededBoolean":true`:                      "as_needed",
 	} {

@@ -72,11 +72,14 @@ func (p *Prescription) readDosage(d gjson.Result) bool {
 	return p.addsNothing(record.Text(d.Get("text"))) && p.addsNothing(record.Text(d.Get("patientInstruction")))
 }
 
-// What an instruction may say of how and why a drug is given. None of it says when.
+// whyGiven is what an order that is marked as needed may be for. In any other order it may be a condition.
+const whyGiven = "mild moderate severe breakthrough pain headache fever nausea vomiting agitation anxiety itching wheeze cough " +
+	"constipation seizure seizures bleeding sedation analgesia "
+
+// What an instruction may say of how a drug is given. None of it says when.
 var (
-	howAndWhy = spellings("give take administer inject infuse apply inhale swallow chew dissolve dilute diluted push slow slowly deep whole " +
-		"by via in mouth food water saline mild moderate severe breakthrough pain headache fever nausea vomiting agitation anxiety " +
-		"itching wheeze cough constipation seizure seizures bleeding infection sedation analgesia prophylaxis")
+	howGiven = spellings("give take administer inject infuse apply inhale swallow chew dissolve dilute diluted push slow slowly deep whole " +
+		"by via in mouth food water saline")
 	minutes = spellings("min mins minute minutes")
 )
 
@@ -88,11 +91,11 @@ func (p *Prescription) addsNothing(text string) bool {
 	}
 	said := "once stat now single dose"
 	if p.Shape == AsNeeded {
-		said = "as if when needed required necessary prn " + p.Indication
+		said = "as if when needed required necessary prn " + whyGiven + p.Indication
 	} else if p.Rate != "" {
 		said = "continuous continuously run at " + p.Rate
 	}
-	known := append(spellings(p.Drug+" "+said), howAndWhy...)
+	known := append(spellings(p.Drug+" "+said), howGiven...)
 	all := spellings(text)
 	if i := slices.Index(all, "over"); i >= 0 && i+2 < len(all) && slices.Contains(minutes, all[i+2]) {
 		all = slices.Delete(all, i, i+3) // "over 5 minutes"

@@ -35,8 +35,8 @@ func formOf(word string) (form, bool) {
 
 // A manner is what a dose, or the title of a table's row, says of how its drug is given.
 type manner struct {
-	forms  []string // the names of its forms
-	stated []string // those, and the code of its route
+	stated []string // the names of its forms, and the code of its route
+	forms  []string // those forms that rule each other out, as tablets and syrup do, and a bolus and an injection do not
 	routes []string // those that it allows, or none if it allows any
 }
 
@@ -44,10 +44,12 @@ type manner struct {
 func mannerOf(drug, route string) (m manner) {
 	for _, word := range spellings(drug) {
 		if f, found := formOf(word); found {
-			m.forms, m.routes = append(m.forms, f.words[0]), append(m.routes, f.routes...)
+			m.stated, m.routes = append(m.stated, f.words[0]), append(m.routes, f.routes...)
+			if f.routes != nil {
+				m.forms = append(m.forms, f.words[0])
+			}
 		}
 	}
-	m.stated = slices.Clone(m.forms)
 	if code, _ := parseRoute(cmp.Or(route, drug)); code != "" {
 		m.stated, m.routes = append(m.stated, code), []string{code}
 	} else if route != "" {
@@ -56,8 +58,12 @@ func mannerOf(drug, route string) (m manner) {
 	return m
 }
 
-// mannerGiven reads how a dose is given. A row's other name, as in "paracetamol syrup: Pamol", says what its title does.
+// mannerGiven reads how a dose is given. A row's other name, as in "paracetamol syrup: Pamol", says what its title does,
+// unless the dose names its own form.
 func (t *Table) mannerGiven(drug *name, route string) manner {
+	if own := mannerOf(drug.written, route); len(own.forms) > 0 {
+		return own
+	}
 	said, spelt := drug.written, " "+spellingKey(drug.written)+" "
 	for _, other := range t.otherNames {
 		if strings.Contains(spelt, " "+other.key+" ") {
