@@ -8,3 +8,5 @@
 | N1083 | In an outage, a visitor glances at a chart and puts the phone away. That chart's doses are then in doubt. | Its last word still names the chart. |
 | N1084 | One site types Mohammed and the other Muhammad. The next file is taken in apart. | Names that differ by over one letter are taken for two people's. |
 | N1085 | A dose's first version arrives after its second, and replaces it. A last version with no time or amount is exported without them. | `meta.versionId` is not read, and the export does not fill in from earlier versions as the chart does. |
+
+N1082 and N1083 have since been [fixed](N1082-N1083-a-visitors-opened-charts.md).

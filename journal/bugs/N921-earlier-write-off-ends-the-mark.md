@@ -4,6 +4,6 @@
 
 **Cause.** Any write-off ended the mark, even one that was made before the dose turned up.
 
-**Fix.** Only a write-off that follows the listing does. An operator who has written the phone off already undoes that, and makes it again.
+**Fix.** Only a write-off that follows the listing does. An operator who has written the phone off already makes it again.
 
 **Test.** `TestAReplacementKnowsWhichChartsAwaitedReview`.

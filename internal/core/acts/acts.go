@@ -37,11 +37,14 @@ type Desk struct {
 	clients *clients.Table
 	terms   *terms.Terms
 	shared  int // how many acts the roster had when phones were last sent them
+
+	writtenOffAt map[event.PhoneID]int64 // by this server, in Unix milliseconds
+	atWork       []event.PhoneID         // see NoteWrite
 }
 
 // NewDesk makes a server's desk.
 func NewDesk(clock *sitetime.Clock, h *history.History, table *clients.Table, t *terms.Terms) *Desk {
-	return &Desk{clock: clock, history: h, clients: table, terms: t}
+	return &Desk{clock: clock, history: h, clients: table, terms: t, writtenOffAt: map[event.PhoneID]int64{}}
 }
 
 // Named finds a line by what the status calls it.
@@ -78,7 +81,8 @@ func (d *Desk) revocation(phone event.PhoneID, stamped event.Spans) roster.Chang
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (d *Desk) WriteOffPhone(name string, off bool) (*roster.Change, error) {
 	m, err := d.Named(name)
-	if err != nil || m.WrittenOff == off && !m.Superseded {
+	again := off && (m.Revoked || !m.Role.Writes()) // that gives up what it has brought for review since
+	if err != nil || m.WrittenOff == off && !m.Superseded && !again {
 		return nil, err
 	}
 	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}, Stamped: d.lastStamped()}, nil

@@ -216,6 +216,9 @@ func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool)
 		s.closeTerm()
 		return holders.Declined
 	}
+	if author, ok := s.roster.Member(e.ID.Phone); ok && !author.Copied { // or it may be another line's
+		s.members.desk.NoteWrite(&author, &e, false)
+	}
 	at, fillsHole := s.writes.sequencer.PlaceCarried(e)
 	if fillsHole {
 		s.rebuild.filler.Offer(at, nil, e)

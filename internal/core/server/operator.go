@@ -80,7 +80,18 @@ func (s *Server) ChangeWard(name, ward string) error {
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (s *Server) WriteOffPhone(name string, off bool) error {
-	return s.act(s.members.desk.WriteOffPhone(name, off))
+	change, err := s.members.desk.WriteOffPhone(name, off)
+	if change != nil {
+		s.members.desk.NoteWriteOff(change.WriteOff.Line)
+	}
+	return s.act(change, err)
+}
+
+// reinstatePhones waits again for written-off phones that are back at work.
+func (s *Server) reinstatePhones() {
+	for _, change := range s.members.desk.TakeBackAtWork() {
+		_ = s.announce(change) // with no term open it fails, and is done after the phone's next write
+	}
 }
 
 // WriteOffGap stops some missing positions holding the site in the gaps state, or undoes that. They stay listed,

@@ -230,6 +230,7 @@ func (s *Server) watchSessions() {
 		return
 	}
 	s.watched = s.now.Mono
+	s.reinstatePhones()
 	s.roll.WatchSilences()
 	s.roll.TellVisitors(s.sendNow)
 	records := s.roster.Vector().Len()

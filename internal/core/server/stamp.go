@@ -68,6 +68,9 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 		s.drop(b.From)
 		return false
 	}
+	for i := range b.Events {
+		s.members.desk.NoteWrite(&b.From.Client.Member, &b.Events[i], !b.Asked)
+	}
 	b.MadeSince = s.roll.EmptyAt(b.From.Client)
 	stamped := s.writes.sequencer.StampBatch(b, s.terms.SinceRoster())
 	for _, refused := range stamped.Refused {

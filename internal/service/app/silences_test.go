@@ -419,7 +419,7 @@ func replaceWhileADoseIsHeld(t *testing.T, writtenOffBefore bool) {
 		}
 		w.bea.wantDue(drugs.DueUnknown)
 		w.do(func(srv *server.Server) {
-			must(0, errors.Join(srv.WriteOffPhone("amal", false), srv.WriteOffPhone("amal", true)))
+			must(0, srv.WriteOffPhone("amal", true))
 		})
 		w.bea.use(time.Minute, onScreen)
 		w.bea.wantDue(drugs.DueYes)
