@@ -14,7 +14,7 @@ A write-off never ended by itself, and nothing waits for such a phone.
 
 **What failed.** The first try looked only at what the phone sent itself, and missed a write made before its return. A hub can hand that in first.
 
-**Cost.** A phone that is written off while staff still use it does not stay so: revoke or retire it. Until its first new write, a returned phone looks like one that was only emptied, and a dose that it then gives out of reach is not allowed for.
+**Cost.** The roster does not date a write-off, so a later server also takes a write of the last hour from before it for a new one. A phone that is written off while staff still use it does not stay so: revoke or retire it. Until its first new write, a returned phone looks like one that was only emptied, and a dose that it then gives out of reach is not allowed for.
 
 **N1133.** A second write-off said "Wrote off" and recorded nothing, so charts stayed marked for records that had been lost while they awaited review. This came with the fix of N921.
 It is now recorded again for any phone whose writes go to review.
