@@ -80,12 +80,12 @@ func Weave(a, b History) History {
 	return append(out, a...)
 }
 
-// ListedBefore orders as the site's history does, with unstamped writes last, as their phone wrote them.
+// ListedBefore orders as the site's history does, with unstamped writes last. Those of one boot go as it wrote them.
 func (r *Record) ListedBefore(other *Record) bool {
 	stamped := r.Position.Seq != 0
 	otherStamped := other.Position.Seq != 0
 	switch {
-	case stamped == otherStamped && r.ID.OfBoot() == other.ID.OfBoot() && !r.ByOutsider():
+	case r.ID.OfBoot() == other.ID.OfBoot() && !r.ByOutsider():
 		return r.ID.Counter < other.ID.Counter
 	case stamped && otherStamped:
 		return r.listed().Compare(other.listed()) < 0
