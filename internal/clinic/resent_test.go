@@ -79,6 +79,9 @@ func TestADoseThatFHIRSendsAgainCountsOnceAndOneThatMayBeAnotherIsRaised(t *test
 		{[]string{"in-progress cefazolin 1g 3h 1", "completed cefazolin - 170m 2", "in-progress cefazolin 2g 1h 1", "completed cefazolin - - 2"}, "1g 2g", true},
 		{[]string{"in-progress cefazolin 1g - 1", "completed cefazolin 1g - 2", "in-progress cefazolin 2g - 1"}, "1g 2g", true},
 		{[]string{"completed cefazolin 1g 9h 1", "entered-in-error - - - 2", "completed cefazolin 2g 1h 1"}, "2g", true},
+		// A number comes twice: in a retry, or because the dose was entered afresh.
+		{[]string{"completed cefazolin 2g 1h 1", "entered-in-error cefazolin 2g 1h 2", "completed cefazolin 2g 1h 1"}, "", false},
+		{[]string{"completed cefazolin 20g 1h 1", "entered-in-error cefazolin 20g 1h 2", "completed cefazolin 2g 1h 1"}, "2g", false},
 		// One id for several doses, or a correction of the time or the drug.
 		{[]string{"completed cefazolin 2g 9h", "completed cefazolin 2g 1h"}, "2g 2g", true},
 		{[]string{"in-progress cefazolin 2g 9h", "completed cefazolin 2g 1h"}, "2g 2g", true},
@@ -133,7 +136,7 @@ func TestCorrectingADoseThatWasSentAgainWithdrawsEveryVersion(t *testing.T) {
 }
 
 func TestCorrectingFHIRsWithdrawalRestoresTheDose(t *testing.T) {
-	for _, withdrawal := range []string{"entered-in-error - - -", "not-done cefazolin 2g 1h"} {
+	for _, withdrawal := range []string{"entered-in-error - - -", "not-done cefazolin 2g 1h", "stopped cefazolin - 1h"} {
 		s, ids := sendAgain(t, "completed cefazolin 2g 1h", withdrawal)
 		s.Write(1, "P", "correction", `{"target":%q}`, ids[1])
 		equal(t, "what was given", amountsGiven(patient(t, s, "P")), "2g")
@@ -178,5 +181,19 @@ func TestAnInfusionsStartThatComesAfterItsEndDoesNotStartItAgain(t *testing.T) {
 			s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","id":"a","order":%q,"status":%q,"meta":{"versionId":"%d"}%s}`, order, status, 2-i, when)
 		}
 		equal(t, "since when it runs", patient(t, s, "P").Orders[0].RunningSince, 0)
+	}
+}
+
+func TestCorrectingOneStepOfAnInfusionLeavesItsStart(t *testing.T) {
+	for _, status := range []string{"stopped", "on-hold", "completed", "in-progress"} {
+		for _, names := range []string{`"order":%q`, `"request":{"reference":"MedicationRequest/%s"}`, `"drug":"Morphine","rate":"5 mg/h","note":%q`} {
+			s := clinictest.New()
+			s.Write(0, "P", "register", `{"admit":true}`)
+			order := s.Write(0, "P", "drug_order", `{"drug":"morphine","rate":"5 mg/h"}`)
+			step := `{"resourceType":"MedicationAdministration","id":"a","effectiveDateTime":"2026-03-01T02:02:00Z","status":%q,` + names + "}"
+			s.Write(0, "P", "drug_dose", step, "in-progress", order)
+			s.Write(1, "P", "correction", `{"target":%q}`, s.Write(0, "P", "drug_dose", step, status, order))
+			equal(t, status+" "+names, patient(t, s, "P").Orders[0].RunningRate, "5 mg/h")
+		}
 	}
 }

@@ -91,3 +91,14 @@ func TestAFHIROrderThatIsSentAgainUnchangedGoesOnAsItStood(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondFirstVersionOfAFHIROrderIsNewUnlessItIsARetry(t *testing.T) {
+	const request = `{"resourceType":"MedicationRequest","id":"rx1","status":%q,"drug":"enoxaparin","dose":%q,"every_h":24,"meta":{"versionId":%q}}`
+	for dose, open := range map[string]bool{"80 mg": false, "20 mg": true} {
+		s := clinictest.New()
+		s.Write(0, "P", "drug_order", request, "active", "80 mg", "1")
+		s.Write(0, "P", "drug_order", request, "stopped", "80 mg", "2")
+		s.Write(0, "P", "drug_order", request, "active", dose, "1")
+		equal(t, "whether "+dose+" is open", patient(t, s, "P").Orders[2].Open(), open)
+	}
+}

@@ -16,3 +16,5 @@
 **Tests.** The last five of `referral/persons_test.go`. Four failed before the fix, and the other guards against the rejected design.
 
 **Cost.** One more id in a cover. The one chart has both names, and an alert until staff choose, as it already had for a patient who travelled with any detail.
+
+**What the first fix broke.** A second tester discharged the unnamed patient, and typed Jon's details on the wristband. Jon's file went on Karim's chart, since only a second registration counted as another arrival. A discharge or a new stay before the details now ends the opening too. The guard's test has both.

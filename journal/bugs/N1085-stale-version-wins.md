@@ -11,3 +11,5 @@
 **Tests.** `clinic/resent_test.go`, `clinic/resentorder_test.go` and `TestADoseIsExportedWithWhatItsLastVersionLeftOut`.
 
 **Cost.** An export keeps a chart's earlier versions, within its existing bound on memory.
+
+**What the first fix broke.** A second tester withdrew a dose, and entered it afresh as version 1. That was dropped as stale, and so was such an order. A number that comes again with another body now goes by its arrival (`TestASecondFirstVersionOfAFHIROrderIsNewUnlessItIsARetry`). One with the same body cannot be told from a retry.

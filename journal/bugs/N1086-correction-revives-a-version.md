@@ -18,3 +18,5 @@ A split takes each version that is on the same chart, and any that is sent there
 **Tests.** `clinic/resent_test.go`, `server/corrections_test.go` and `TestAVersionThatHasTravelledIsRaisedOnceItsDoseLeavesTheChart`.
 
 **Cost.** Up to four bytes on each correction. An outside write's id is worked out before the flag is set, so a retry across the upgrade is still one write.
+
+**What the first fix broke.** A second tester corrected a wrong `stopped` of a running infusion. Its start went too, and it was plainly due. A version that halts a dose, and any version of a drug that is ordered as an infusion, is one step, and correcting it undoes only that (`TestCorrectingOneStepOfAnInfusionLeavesItsStart`).

@@ -21,3 +21,16 @@
 **What failed.** The fix for 44007296 at first moved every such return past the last discharge, which ended a true dispute (seed 46001368). One that already follows a discharge now stays where it is.
 
 **The common cause remains.** An answer says that a stay is new, and not which discharge it follows. So others are to be expected.
+
+## A later search
+
+10,000 ordinary stories from seed 50000000 had no wrong answer. So a scratch build redrew each story until it had a return that was typed late, was unregistered by an outside system, or overtook its discharge. Some 55,000 of those gave four. Their seeds mean nothing to the ordinary draw, so three are kept, shrunk, in `TestStoriesThatOnceFailed`.
+
+| What was wrong | Cause | Fix |
+| --- | --- | --- |
+| A patient who had just been admitted left the board. | The late discharge of an unregistered stay came minutes after the next arrival, and looked like a stay that was typed up. | It is not, if there was care between the last discharge and that arrival. |
+| A patient who was back had no flag. | A nurse had called the vital signs paperwork, knowing of the care that was later filed as a return. | They go under To sort. |
+| The last stay's vital signs flagged the next. | An overruled discharge was raised only if a triage, an order or the like came before it. | It is raised whatever came before. Looking for vital signs would make readers disagree, since phones drop old ones. |
+| The judge wanted ward B, and the chart said A. | The patient was in A, by a move that was still on paper. The chart was right. | None, and no new excuse. |
+
+With those fixes, 25,000 fresh ordinary stories from seed 51000000 had no unmarked wrong answer. The 1,068 plain stories from seed 30100000 still end with 202 alerts, and 9 under To sort. The aim of 300,000 stories was not reached: it takes three hours on six idle cores. No failing story is known, so there is no expected-to-fail test.

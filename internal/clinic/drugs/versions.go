@@ -10,15 +10,17 @@ import (
 // replaceVersions stops each FHIR order that has been sent again, which is FHIR's only way to change or stop one.
 // Two systems may use the same id, so the versions must be of one drug too.
 func (l *List) replaceVersions() {
-	latest := map[[2]string]*order{}
+	latest, sent := map[[2]string]*order{}, map[[2]string]record.History{}
 	for _, o := range l.orders {
 		resource := [2]string{o.record.Field("id"), o.drugKey}
 		if resource[0] == "" || o.record.Field("resourceType") != "MedicationRequest" {
 			continue
 		}
+		afresh := o.record.EnteredAfresh(sent[resource])
+		sent[resource] = append(sent[resource], o.record)
 		if earlier := latest[resource]; earlier != nil {
 			orderedAnew := !o.record.Untimed() && o.record.At() > earlier.record.At()
-			if o.record.OlderThan(earlier.record) && !orderedAnew { // it came late
+			if o.record.OlderThan(earlier.record) && !orderedAnew && !afresh { // it came late
 				o.Stopped, o.stop, o.stoppedAt = true, earlier.record, earlier.record.Written()
 				continue
 			}

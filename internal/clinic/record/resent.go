@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sort"
 	"strconv"
 	"strings"
+	"sync"
 
 	"lifeboat/internal/model/event"
 )
@@ -73,10 +73,10 @@ func (h History) doseVersions(corrected map[event.ID]bool) (doses []History) {
 			withdrawn[r.Subject()] = true
 		}
 	}
-	underID := map[string][]int{}
+	underID, infused := map[string][]int{}, sync.OnceValue(h.infused)
 	for _, r := range h {
 		id := r.AdministrationID()
-		if id == "" || corrected[r.ID] && (!withdrawn[r.ID] || r.NotDone()) { // correcting a withdrawal undoes it
+		if id == "" || corrected[r.ID] && (!withdrawn[r.ID] || r.isOneStep(infused())) {
 			continue
 		}
 		ofDrug := slices.DeleteFunc(slices.Clone(Tail(underID[id], LeastReach)), func(i int) bool {
@@ -99,7 +99,57 @@ func (h History) doseVersions(corrected map[event.ID]bool) (doses []History) {
 
 // placeAmong puts a version after those that came before it, unless they are newer.
 func (r *Record) placeAmong(versions History) int {
-	return sort.Search(len(versions), func(i int) bool { return r.OlderThan(versions[i]) })
+	at := len(versions)
+	if r.EnteredAfresh(versions) {
+		return at
+	}
+	for at > max(len(versions)-LeastReach, 0) && r.OlderThan(versions[at-1]) {
+		at--
+	}
+	return at
+}
+
+// EnteredAfresh reports whether a version has the number of an earlier one, and is no retry of it. Its numbers have begun again.
+func (r *Record) EnteredAfresh(earlier History) (afresh bool) {
+	number := r.Field("meta.versionId")
+	if number == "" || r.Field("meta.lastUpdated") != "" { // which tells OlderThan as much
+		return false
+	}
+	for _, other := range Tail(earlier, LeastReach) {
+		if other.Field("meta.versionId") != number {
+			continue
+		}
+		if afresh = true; bytes.Equal(r.Body, other.Body) {
+			return false
+		}
+	}
+	return afresh
+}
+
+// isOneStep reports whether correcting a version undoes only that: it withdraws or halts the dose, or reports on an infusion.
+func (r *Record) isOneStep(infused map[string]bool) bool {
+	status, order := r.Field("status"), r.Field("order", "request.reference")
+	of := order[strings.LastIndexByte(order, '/')+1:]
+	if _, onChart := infused[of]; !onChart {
+		of = r.Drug()
+	}
+	return r.NotDone() || status == "stopped" || status == "on-hold" || infused[strings.ToLower(of)]
+}
+
+// infused says of each order's id, and of its drug in small letters, whether that is ordered to run at a rate.
+func (h History) infused() map[string]bool {
+	infused := map[string]bool{}
+	for _, r := range h {
+		if r.Kind != KindOrder {
+			continue
+		}
+		dosage, dose := r.Get("dosageInstruction.0"), strings.ToLower(r.Field("dose"))
+		hasRate := r.Field("rate") != "" || strings.Contains(dosage.Raw, `"rate`) || strings.Contains(dose, "/h") || strings.Contains(dose, "/min")
+		repeats := r.Field("every_h") != "" || dosage.Get("timing.repeat.period").Exists()
+		runs, drug := strings.EqualFold(r.Field("shape"), "infusion") || hasRate && !repeats, strings.ToLower(r.Drug())
+		infused[r.ID.String()], infused[drug] = runs, runs || infused[drug]
+	}
+	return infused
 }
 
 // isStepOf reports whether a record goes on from the version before its place, or the one after goes on from it.

@@ -183,7 +183,7 @@ func TestAnUnnamedPatientWhoseAgeIsStruckAndRetypedKeepsOneChart(t *testing.T) {
 }
 
 func TestAnArrivalWithNoDetailsDoesNotMakeTheNextWearerTheSamePerson(t *testing.T) {
-	for _, slip := range []string{"struck", "split", "merged", "arrived"} {
+	for _, slip := range []string{"struck", "split", "merged", "left", "new stay", "arrived"} {
 		r, _ := newRegion(t)
 		r.write(r.a, "T", "register", `{"admit":true}`)
 		r.send(r.a, "T", r.b)
@@ -197,6 +197,11 @@ func TestAnArrivalWithNoDetailsDoesNotMakeTheNextWearerTheSamePerson(t *testing.
 		case "merged":
 			key = "Q"
 			r.write(r.a, "T Q", "merge", `{"into":"Q"}`)
+		case "left":
+			r.write(r.a, "T", "discharge", `{"outcome":"transferred"}`)
+			jon = `{"name":"Jon","ward":"A"}`
+		case "new stay":
+			jon = `{"name":"Jon","stay":"new"}`
 		default:
 			jon = `{"name":"Jon","admit":true}`
 		}

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 )
 
 // This file decides whether a file and a chart are of one person. Only a registration that both have can show that: two people
@@ -202,7 +203,7 @@ func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likenes
 }
 
 // opening gives a chart's Opening. It has none once the wristband may have changed hands: a name has been struck, records have been
-// split off, or a second patient has arrived before the details were filled in.
+// split off, or a patient has left or another has arrived before the details were filled in.
 func (s siteID) opening(timeline record.History, details *record.Record) string {
 	lostName := func(r *record.Record) bool {
 		return r.Kind == record.KindRegister && r.Struck && r.Field("name", "alias") != ""
@@ -215,7 +216,10 @@ func (s siteID) opening(timeline record.History, details *record.Record) string 
 	}
 	before := slices.DeleteFunc(slices.Clone(timeline[:slices.Index(timeline, details)]), func(r *record.Record) bool { return r.Band() != details.Band() })
 	first := firstOfCare(before)
-	if first == nil || first.Struck || len(before.Of(record.KindRegister)) > 1 {
+	anotherStay := func(r *record.Record) bool {
+		return r.Kind == record.KindDischarge && r.Stands() || r != first && r.Field("stay") == stays.New
+	}
+	if first == nil || first.Struck || len(before.Of(record.KindRegister)) > 1 || slices.ContainsFunc(before, anotherStay) || anotherStay(details) {
 		return ""
 	}
 	return s.person(first)
