@@ -54,6 +54,16 @@ Counting bytes by kind in `channel-jams` showed three more ways in which a jam f
 Each figure is one run, at a load of 100 to 200 on 32 cores. The last row's first three builds were drafts. Its spread is as wide as most gaps between rows, so those show little.
 In two of its slow runs the good hub stepped down by mistake; the third was not traced.
 
+Side by side, at a load of about 170:
+
+| Build | Copied at p99 | Lost with 18 phones | Airtime |
+| --- | --- | --- | --- |
+| 0.7.0 | 72 s | 57 | 99% |
+| Before | 19, 20, 17 s | 1, 2, 1 | 94 to 98% |
+| After | 16, 5, 5 s | 1, 0, 1 | 70 to 80% |
+
+Those runs were made because one of the same build, at a load of 250, took 48 s and lost 11. It used only 64% of the air, so we think that it lacked CPU, but did not show that.
+
 With 5 s of no Wi-Fi in real time, 40 s into an outage, copies took 13 s at p99, and had caught up 20 s later. On 0.7.0 they took 28 s, and were still behind after a minute.
 
 **Tests.** `TestALateOfferGoesAgainAtOnceOnlyByAnotherWay`, `TestAHubOnAFullChannelAnswersWithNoPostsForAWhile` and `TestAPhoneWhoseDialIsAnsweredLateWaitsForThatHub`.
