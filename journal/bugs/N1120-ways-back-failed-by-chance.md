@@ -7,3 +7,5 @@
 **Fix.** The test takes a folder with only keys for an erased phone. It still requires every record from the others. The product was right to refuse such a folder.
 
 **Left.** A kill between the deletions of two files could still leave a part of a store. That window has no sync in it.
+
+**Since N1173** a rescue passes over such a folder. `TestAPhoneThatLostPowerWhileErasingItselfIsPassedOver` tries a small store after each deletion.

@@ -13,4 +13,4 @@ Promise 4 allows for that: two devices are told apart only once each has been he
 
 **Not built.** To call a phone unheard from its handshake would have satisfied the old judge. It would warn one round trip sooner, and take `whole` away at each ordinary restart of an app.
 
-**Test.** The story `clone-arrives-after-its-original-is-wiped`.
+**Test.** The story `clone-arrives-after-its-original-is-wiped`. Other changes soon moved its one seed off the case, so it runs with 30 more, of which 7 fail under the old judge.

@@ -10,10 +10,12 @@ import (
 // In these stories the seed picks what is damaged or who gets a copy, so one seed may miss the case.
 func TestStoriesWithManySeeds(t *testing.T) {
 	for name, seeds := range map[string]struct{ first, count uint64 }{
+		"clone-arrives-after-its-original-is-wiped":      {21, 30},
 		"closing-with-records-of-a-term-with-no-opening": {1, 40},
 		"copies-of-two-crews-outlive-a-second-server":    {1, 40},
 		"copies-released-in-an-outranked-term":           {1, 20},
 		"first-stamp-is-borne-out-later":                 {1, 40},
+		"live-saved-news-outlasts-a-slow-disk":           {41026050, 10},
 		"live-seen-after-phones-roam":                    {1, 10},
 		"keepers-that-fall-behind":                       {100, 2},
 		"leaver-with-a-void-index":                       {86010662, 10},

@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -54,5 +56,25 @@ func TestTheFolderOfAPhoneThatHasErasedItselfIsNamedAndPassedOver(t *testing.T) 
 	}
 	if _, err := Read([]string{erased, startedAgain}, nil); !errors.Is(err, errEmpty) {
 		t.Errorf("with no other phone: %v", err)
+	}
+}
+
+func TestAPhoneThatLostPowerWhileErasingItselfIsPassedOver(t *testing.T) {
+	dir := t.TempDir()
+	st, err := folder.OpenPhone(dir, diskstore.Options{})
+	must(t, err)
+	must(t, errors.Join(phone.Create(st, wire.Invitation{}, rand.Reader), st.Sync(), st.Close()))
+	for _, pattern := range []string{"[^k]*", "key-*"} { // its keys go last
+		files, err := filepath.Glob(filepath.Join(dir, "phone", pattern))
+		must(t, err)
+		for _, file := range files {
+			must(t, os.RemoveAll(file))
+			if _, err = Read([]string{dir}, nil); err != nil && !errors.Is(err, errEmpty) {
+				t.Errorf("once %s has gone, it would stop a rescue: %v", filepath.Base(file), err)
+			}
+		}
+		if !errors.Is(err, errEmpty) {
+			t.Errorf("without %v it gives %v", files, err)
+		}
 	}
 }
