@@ -1,6 +1,6 @@
 # N1082 to N1085: what the fixes of R4, N1031 and N770 left
 
-**Found by** an independent tester (a model), on the real programs. **All are open, and have no test yet.**
+**Found by** an independent tester (a model), on the real programs. Each has since been worked on, and has a file of its own.
 
 | Id | How it showed | Cause, by reading |
 | --- | --- | --- |
