@@ -10,6 +10,10 @@
 
 **Cost.** With two clones in use at once, a write in a lost page can be listed a second time, until it is written off.
 
+**The first fix did harm,** as a second tester showed. A restored phone's boot links to the backup's last write. If that was in a lost page, the
+boots since the backup were taken to come before it, so it was listed a second time and put other charts in doubt. The exception is back for holes
+that only a link shows (`TestABackupsLastWritesMayBeInAnAbsentPageThoughItsPhoneWorkedOn`).
+
 ## N1143, open
 
 If the phone has had nothing stamped since the lost page, its hole is still counted with that page. The server had heard it with an empty outbox in between, but stores nothing of that.

@@ -30,7 +30,8 @@ func (h *History) mayHide(absent event.Spans, phone event.PhoneID, after, before
 func (h *History) stampBefore(skip order.Skip) event.Position {
 	previous := skip.Previous
 	// A boot's link is lost with its first write, but a phone has one boot at a time. Clones do not, and may have a write listed twice.
-	if previous.Seq == 0 {
+	// A restored phone's link leads back past the boots since its backup, so those say nothing of what it names.
+	if author, _ := h.Roster.Member(skip.First.Phone); previous.Seq == 0 && (!skip.Linked || !author.Copied) {
 		previous = h.Ledger.LastOfOtherBoots(skip)
 	}
 	if previous.Seq == 0 || len(h.Ledger.Returned()) == 0 {

@@ -86,6 +86,23 @@ func TestAnAbsentPageHidesNoLaterHoleOfAPhoneThatWasOnceRestored(t *testing.T) {
 	}
 }
 
+func TestABackupsLastWritesMayBeInAnAbsentPageThoughItsPhoneWorkedOn(t *testing.T) {
+	h := historytest.New(t, "ann", "bea")
+	backedUp := h.Stamp(5)[4].ID
+	for n := range uint64(2) { // it works on, and is then restored
+		e := h.Site.Write(0, "after a start")
+		e.ID.Boot, e.ID.Counter, e.After = backedUp.Boot+1+n, 1, backedUp
+		hold(h, e)
+	}
+	h.Site.Change(roster.Change{Clone: &roster.Clone{Phone: backedUp.Phone, Boot: backedUp.Boot + 2}})
+	hold(h, h.Site.Write(1, "later"))
+	for _, skipped := range h.Skipped() {
+		if skipped.IDs.Has(backedUp) {
+			t.Errorf("it lists %v", skipped)
+		}
+	}
+}
+
 func TestAnAbsentPageHidesNoLaterHoleOfAPhoneThatHasBeenQuietSince(t *testing.T) {
 	h := historytest.New(t, "ann")
 	h.Stamp(5)

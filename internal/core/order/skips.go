@@ -13,6 +13,7 @@ type Skip struct {
 	Last  uint32 // counter
 	// Previous and Next are the stamps of the phone's events on either side. Previous is zero if there is none.
 	Previous, Next event.Position
+	Linked         bool // Next is of another boot
 }
 
 // Skips is in order of id. Two overlap only if a phone has been on two disks. It is safe to keep.
@@ -38,7 +39,7 @@ func (x *Index) skipsShownBy(b *boot) (skips []Skip) {
 		if last.Counter == 0 || x.Has(last) {
 			return
 		}
-		skip := Skip{First: last.OfBoot(), Last: last.Counter, Next: next}
+		skip := Skip{First: last.OfBoot(), Last: last.Counter, Next: next, Linked: last.Boot != b.id.Boot}
 		if previous, has := x.lastUpTo(last); has {
 			skip.Previous, _ = x.First(previous)
 			if previous.Boot == last.Boot {

@@ -93,3 +93,18 @@ func TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged(t *testing.T) {
 	status := s.server.Status()
 	knownbug.Expect(t, "R34", status.Events == 1 || status.State != server.Whole || len(status.Except) > 0, "the dose is lost, and the site is plainly whole")
 }
+
+func TestADamagedFormThatIsSentAgainKeepsItsPlaceBeforeLaterWrites(t *testing.T) {
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(4, phone.Config{})[0]
+	first := must(s.startFirstOn(disk).Write(s.now, doseOnForm("damaged")))
+	damageOutbox(disk, "damaged")
+	p := s.startFirstOn(disk)
+	must(p.Write(s.now, doseOnForm("later")))
+	s.connect(p)
+	s.run(10 * time.Second)
+	must(p.Write(s.now, doseOnForm("damaged")))
+	s.run(10 * time.Second)
+	s.expect(server.Whole, 2)
+	knownbug.Expect(t, "N1144", strings.HasPrefix(s.history()[0], first.String()), "it is listed last")
+}
