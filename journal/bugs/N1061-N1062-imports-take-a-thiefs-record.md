@@ -22,5 +22,5 @@ A new line there is held. One that is here already is flagged, unless the knowin
 
 **Cost.** Up to 4 kB on an export's first line. An import that has something to flag reads the history once more. A sound server's term that only the unaware phones knew is reviewed too, since nothing tells it from a thief's.
 
-**Left, by reading.** An export passes on a former site's void positions, and not its revocations or terms. So a third site does not doubt a thief's unseen term unless it is also given a knowing file of the first site.
+**Left,** with an expected-to-fail test in `api/import_known_test.go`. No fix was tried. An export passes on a former site's void positions, and not its revocations or terms. So a third site does not doubt a thief's unseen term unless it is also given a knowing file of the first site.
 `except` words a flagged record as a revoked phone's or token's, even where it was a server's.

@@ -28,8 +28,12 @@ func (r *Roster) noteCiter(term event.Term, c Change) {
 // WentOnUnaware reports whether a term's server had not heard of some revocation, and knew of a position that the revoker
 // did not. What it signed of the history up to there may have void entries anywhere.
 func (r *Roster) WentOnUnaware(term event.Term, knew event.Position) bool {
-	told := func(citer event.Term) bool { return citer <= term && !slices.Contains(r.unheard[term], citer) }
 	return slices.ContainsFunc(r.cutOffs, func(cut cutOff) bool {
-		return term != cut.record.Term && !cut.allowed.Has(knew) && !slices.ContainsFunc(cut.citedBy, told)
+		return term != cut.record.Term && !cut.allowed.Has(knew) && !r.openedKnowing(term, cut)
 	})
+}
+
+// openedKnowing reports whether a term's server had heard of a revocation when it opened that term.
+func (r *Roster) openedKnowing(term event.Term, cut cutOff) bool {
+	return slices.ContainsFunc(cut.citedBy, func(citer event.Term) bool { return citer <= term && !slices.Contains(r.unheard[term], citer) })
 }

@@ -14,7 +14,8 @@ import (
 type Notice struct {
 	_      struct{}       `cbor:",toarray"`
 	Record event.Position `json:"record"` // on the roster
-	// Next is the first position that was stamped afterwards, if any. It shows whether a file of 0.7.0, which names none, had heard.
+	// Next is the first position that was stamped by a server which knew of it, or else the one that the latest would stamp.
+	// It shows whether a file of 0.7.0, which names none, had heard.
 	Next event.Position `json:"next,omitzero"`
 }
 
@@ -24,15 +25,29 @@ func (n Notice) isIn(notices []Notice) bool {
 
 // notices names those of this site. It is given the positions that are known to be stamped.
 func (r *Roster) notices(stamped event.Spans) (notices []Notice) {
-	sound := stamped.Minus(r.Void())
 	for _, c := range r.cutOffs {
-		notice, since := Notice{Record: c.record}, sound.Minus(c.allowed)
-		if i := slices.IndexFunc(since, func(s event.Span) bool { return s.Term >= c.record.Term && r.logs[s.Term] != nil }); i >= 0 {
-			notice.Next = since[i].First()
-		}
-		notices = append(notices, notice)
+		notices = append(notices, Notice{Record: c.record, Next: r.nextAfter(c, stamped)})
 	}
 	return notices
+}
+
+func (r *Roster) nextAfter(c cutOff, stamped event.Spans) event.Position {
+	void := r.Void()
+	aware := func(term event.Term) bool {
+		return term == c.record.Term || r.logs[term] != nil && r.openedKnowing(term, c)
+	}
+	for _, s := range stamped.Minus(void).Minus(c.allowed) {
+		if aware(s.Term) {
+			return s.First()
+		}
+	}
+	for _, s := range slices.Backward(r.Vector()) {
+		free := event.Spans{{Term: s.Term, From: 1, To: event.MaxSeq}}.Minus(void).Minus(c.allowed)
+		if aware(s.Term) && len(free) > 0 {
+			return free[len(free)-1].First()
+		}
+	}
+	return event.Position{}
 }
 
 // Suspect is the positions at which a file's lines may be a thief's, although the file does not know it. It is given the

@@ -41,3 +41,33 @@ func TestAnImportThatIsRunAgainKeepsItsOrderWhenStaffWroteDuringTheFirstTry(t *t
 	got := gjson.Get(s.exportedText(), "..#.body.text").Raw
 	knownbug.Expect(t, "N1011", got == `["1","2","3","4","5","6"]`, "the order is %s", got)
 }
+
+// forReviewAfter imports files into a new site, and counts what it then holds or flags.
+func forReviewAfter(t *testing.T, files ...string) int64 {
+	s := newSite(t, 3, server.Config{})
+	for _, file := range files {
+		s.importLines(file)
+	}
+	return gjson.Get(s.do(request{path: v1 + "status"}).Body.String(), "for_review").Int()
+}
+
+func TestAFileOf070IsNotDoubtedWhenItsServerRestartedBetweenARevocationAndTheNextWrite(t *testing.T) {
+	t.Parallel()
+	drawer := soundLine(`,"revocations":[{"record":"2.c66939bd:2","next":"2.c66939bd:1"}]`)
+	n := forReviewAfter(t, soundLine("")+formerLine(9, 3, 1, "note", `{}`, ""), drawer)
+	knownbug.Expect(t, "N1123", n == 0, "%d sound records are flagged", n)
+}
+
+func TestARevokedPhonesWriteThatASiteOf070AcceptedIsNotFlaggedAgain(t *testing.T) {
+	t.Parallel()
+	n := forReviewAfter(t, soundLine("")+formerLine(8, 1, 2, "note", `{}`, ""), soundLine(`,"revoked_phones":["00000008"]`))
+	knownbug.Expect(t, "N1125", n == 0, "%d accepted records are flagged", n)
+}
+
+func TestAThirdSiteDoubtsATermThatTheFirstSitesRevokersNeverSaw(t *testing.T) {
+	t.Parallel()
+	second := newSite(t, 3, server.Config{})
+	second.importLines(soundLine(revoked))
+	n := forReviewAfter(t, second.exportedText(), soundLine("")+formerLine(9, 5, 1, "discharge", `{"outcome":"died"}`, ""))
+	knownbug.Expect(t, "N1061", n == 1, "%d records are held or flagged", n)
+}
