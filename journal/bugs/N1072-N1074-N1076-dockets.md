@@ -19,7 +19,7 @@ The status warns if any has stayed on too few phones for 15 s.
 
 **Cause.** A release was sent only to phones in the open term, and heeded only there. A revoked phone is in none.
 
-**Fix.** It is released from any excluded run whose events are safe, and from a docket that three others have or whose events are rejected. Until then it keeps it, since a revocation must never destroy records.
+**Fix.** It is released from any excluded run whose events are safe, and from a docket that three others have or whose events are rejected (undone by [N1126](N1126-rejected-docket-dies.md)). Until then it keeps it, since a revocation must never destroy records.
 The simulator lists what a revoked phone may be sent, and so failed at first. The release joined that list, as it has only marks that the phone itself reported.
 
 ## N1072: an import with much for review never succeeded

@@ -14,7 +14,7 @@ import (
 )
 
 // A held event outlives its server because the phone that brought it keeps it. One that is imported has no such phone. So the
-// server seals it in a docket, and keeps that on three phones until it is decided. From there on a docket is an excluded run
+// server seals it in a docket, and keeps that on three phones until it is accepted. From there on a docket is an excluded run
 // like any other: it is reported, fetched, put in files and released in the same ways. The roster names those events, since
 // a spare or a USB copy has them without their dockets.
 
@@ -125,8 +125,10 @@ func (q *Queue) holdDocket(entries []event.Entry) (ids []event.ID) {
 	return ids
 }
 
+func (s *Salvager) unaccepted(id event.ID) bool { return !s.history.HasEvent(id) }
+
 func (s *Salvager) undecided(id event.ID) bool {
-	return !s.history.HasEvent(id) && !s.history.Roster.Rejected(id)
+	return s.unaccepted(id) && !s.history.Roster.Rejected(id)
 }
 
 // copiesOf counts the phones that can be relied on to keep an excluded run.
@@ -152,12 +154,12 @@ func (s *Salvager) isDocket(mark runstore.Mark) bool {
 func (s *Salvager) Uncopied() int {
 	n := len(s.dockets.unsealed)
 	for _, it := range s.dockets.items {
-		n += s.uncopiedIn(it.Mark())
+		n += s.uncopiedIn(it.Mark(), s.undecided)
 	}
 	return n
 }
 
-func (s *Salvager) uncopiedIn(mark runstore.Mark) (n int) {
+func (s *Salvager) uncopiedIn(mark runstore.Mark, counts func(event.ID) bool) (n int) {
 	if s.copiesOf(mark) >= event.SafeCopies {
 		return 0
 	}
@@ -169,21 +171,21 @@ func (s *Salvager) uncopiedIn(mark runstore.Mark) (n int) {
 		return safe[other]
 	}
 	for _, id := range s.examined[mark] {
-		if s.undecided(id) && !slices.ContainsFunc(s.dockets.ids[id], isSafe) {
+		if counts(id) && !slices.ContainsFunc(s.dockets.ids[id], isSafe) {
 			n++
 		}
 	}
 	return n
 }
 
-// SpreadDockets sends those that are on too few phones to more.
+// SpreadDockets sends those that are on too few phones to more. Rejected events count, since they can still be accepted.
 func (s *Salvager) SpreadDockets(now time.Duration, send func(*clients.Session, run.Run)) {
 	before := s.dockets.uncopied
 	if s.dockets.uncopied = s.Uncopied(); before == 0 || s.dockets.uncopied < before {
 		s.dockets.gainedAt = now
 	}
 	for _, it := range s.history.Runs.Withheld() {
-		if !run.IsDocket(it.Span) || s.uncopiedIn(it.Mark()) == 0 {
+		if !run.IsDocket(it.Span) || s.uncopiedIn(it.Mark(), s.unaccepted) == 0 {
 			continue
 		}
 		for _, c := range s.keepersFor(it, now) {

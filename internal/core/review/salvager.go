@@ -286,7 +286,7 @@ func (s *Salvager) Due(now time.Duration) bool {
 // Releases is the excluded runs that nothing depends on any more, once it has stored those that are traces. The function
 // that it is given says which of some positions are not yet safe. A retiring phone does not wait for those that are given up,
 // nor for rejected events once their rejections are safe. Other phones keep those, since they can still be accepted.
-// A revoked phone is like those, but gives up a docket as soon as three others have it, and its rejected events too.
+// A revoked phone is like those, but gives up a docket as soon as three others have it.
 func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.Spans, rejectionsSafe bool) (releases []Release) {
 	ofStayers := map[runstore.Mark]bool{}
 	ofLeavers := map[runstore.Mark]bool{}
@@ -303,7 +303,7 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 		release := Release{To: c}
 		for _, mark := range s.held.Of(c.Client).Marks {
 			if _, judged := needless[mark]; !judged {
-				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && (retiring || revoked && s.isDocket(mark)))
+				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && retiring)
 				needless[mark] = all && len(unsafe(stamps)) == 0
 				needless[mark] = needless[mark] || (retiring || revoked) && s.isSafeDocket(mark)
 				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {

@@ -247,3 +247,24 @@ func TestADocketThatTheServersDiskLosesIsMadeAgain(t *testing.T) {
 		t.Errorf("%d phones have a docket, and %d events are uncopied", n, s.server.UncopiedUndecided())
 	}
 }
+
+func TestRejectedEventsOutliveTheirDocketsRevokedKeepersAndTheServer(t *testing.T) {
+	s, _ := withDocket(t)
+	ids, first := s.server.HeldForReview().IDs(), s.docketKeepers()
+	check(t, s.server.RejectEvents(ids))
+	for _, p := range first {
+		check(t, s.server.Revoke(s.labelOf(p)))
+		s.run(time.Second)
+		s.connect(p)
+		if s.run(20 * time.Second); p.RunStore().DocketBytes() > 0 {
+			t.Error("a revoked phone keeps the docket")
+		}
+	}
+	s.syncAll()
+	s.replace()
+	s.connect(slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return slices.Contains(first, p) })...)
+	s.run(20 * time.Second)
+	check(t, s.server.AcceptEvents(ids))
+	s.run(5 * time.Second)
+	s.expect(server.Whole, 8)
+}
