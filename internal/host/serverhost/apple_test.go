@@ -76,7 +76,7 @@ func TestSafariFailsSixTimesAndNeverAgain(t *testing.T) {
 			ConnState: link.WatchHandshakes(func(client net.Addr, completed bool) {
 				leaves.NoteHandshake(client, completed)
 				noted <- struct{}{}
-			}),
+			}, leaves.NoteClosed),
 		}
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		go web.Serve(link.Secure(listener, link.ServerTLS(leaves.GetCertificate))) //nolint:errcheck // it ends only when it is closed

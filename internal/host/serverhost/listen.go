@@ -63,7 +63,7 @@ func (h *Host) listen() error {
 	}
 	h.web.server = &http.Server{
 		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug), ConnState: link.WatchHandshakes(leaves.NoteHandshake),
+		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug), ConnState: link.WatchHandshakes(leaves.NoteHandshake, leaves.NoteClosed),
 	}
 	secure := link.ServerTLS(leaves.GetCertificate)
 	go h.web.server.Serve(link.Secure(h.web.limit, secure)) //nolint:errcheck // it ends only when it is closed

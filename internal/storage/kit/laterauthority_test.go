@@ -95,3 +95,30 @@ func TestAClientThatHasFailedIsSoonShownALeafOfThePresentAuthority(t *testing.T)
 		}
 	}
 }
+
+func TestWgetIsShownTheInheritedChainOnceItHasHungUpSixTimes(t *testing.T) {
+	server := must(laterKits(2)[2].NewIdentity(rand.Reader))
+	conn, _ := net.Pipe()
+	gnuTLS := []uint16{5, 10, 11, 13, 35, 51, 43, 49, 65281, 45, 28, 21} // as wget 1.21.3 sends them
+	for name, c := range map[string]struct {
+		extensions     []uint16
+		requests, want string // the leaves are Present or inherited
+	}{
+		"wget with the first certificate":    {gnuTLS, "nnnnnnyyyyyyyy", "PPPPPPiiiiiiii"},
+		"wget with the present one":          {gnuTLS, "yyyyyyyy", "PPPPPPPP"},
+		"a browser that connects in advance": {nil, "nnnnnnnn", "PPPPPPPP"},
+	} {
+		leaves, got := must(server.Leaves(nil, time.Now)), ""
+		for _, requested := range c.requests {
+			chain := must(leaves.GetCertificate(&tls.ClientHelloInfo{Conn: conn, Extensions: c.extensions})).Certificate
+			got += map[int]string{2: "i", 3: "P"}[len(chain)]
+			if requested == 'y' {
+				leaves.NoteHandshake(conn.RemoteAddr(), true)
+			}
+			leaves.NoteClosed(conn.RemoteAddr())
+		}
+		if got != c.want {
+			t.Errorf("%s was shown %s, want %s", name, got, c.want)
+		}
+	}
+}

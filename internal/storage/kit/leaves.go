@@ -29,10 +29,11 @@ const (
 	delegatedCredentials   = 34
 )
 
-// OpenSSL sends the first of these, and not the second. GnuTLS sends both.
+// OpenSSL sends the first of these, and not the second. GnuTLS sends the second, and wget has it add the third.
 const (
-	encryptThenMAC  = 22
-	recordSizeLimit = 28
+	encryptThenMAC    = 22
+	recordSizeLimit   = 28
+	postHandshakeAuth = 49
 )
 
 // Leaves makes a server's certificates.
@@ -67,6 +68,9 @@ func (l *Leaves) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, e
 	if hello.ServerName == PhoneName {
 		return l.minimal, nil
 	}
+	if len(l.id.Renewals) > 0 && verifiesLate(hello) {
+		l.refusals.awaitRequest(hello.Conn.RemoteAddr())
+	}
 	template := l.template(hello.ServerName, hostOf(hello.Conn.LocalAddr()))
 	if !acceptsAnyLifetime(hello) && !l.refusals.refusesDates(hello.Conn.RemoteAddr()) {
 		template.NotBefore = l.start()
@@ -95,6 +99,11 @@ func acceptsAnyLifetime(hello *tls.ClientHelloInfo) bool {
 func acceptsRenewals(hello *tls.ClientHelloInfo) bool {
 	sends := func(extension uint16) bool { return slices.Contains(hello.Extensions, extension) }
 	return sends(oldApplicationSettings) || sends(applicationSettings) || sends(encryptThenMAC) && !sends(recordSizeLimit)
+}
+
+// verifiesLate reports whether the client is wget with GnuTLS, which checks a certificate only after the handshake.
+func verifiesLate(hello *tls.ClientHelloInfo) bool {
+	return slices.Contains(hello.Extensions, postHandshakeAuth) && slices.Contains(hello.Extensions, recordSizeLimit)
 }
 
 // template leaves out each host that the authority does not cover, as one would spoil the whole leaf.

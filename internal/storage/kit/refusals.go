@@ -18,6 +18,7 @@ const (
 type refusals struct {
 	mu     sync.Mutex
 	byHost map[string]refuser
+	unused map[string]bool // the connections of clients that verify late, by address and port, until they send a request
 }
 
 type refuser struct {
@@ -67,6 +68,7 @@ func (l *Leaves) NoteHandshake(client net.Addr, completed bool) {
 	r := &l.refusals
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	delete(r.unused, client.String())
 	host := hostOf(client)
 	c := r.byHost[host].after(completed)
 	delete(r.byHost, host)
@@ -77,6 +79,25 @@ func (l *Leaves) NoteHandshake(client net.Addr, completed bool) {
 		r.byHost = map[string]refuser{}
 	}
 	r.byHost[host] = c
+}
+
+func (r *refusals) awaitRequest(client net.Addr) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unused == nil || len(r.unused) >= mostRefusers {
+		r.unused = map[string]bool{}
+	}
+	r.unused[client.String()] = true
+}
+
+// NoteClosed is told when a connection ends. A client that verifies late has refused its leaf if it sent no request.
+func (l *Leaves) NoteClosed(client net.Addr) {
+	l.refusals.mu.Lock()
+	refused := l.refusals.unused[client.String()]
+	l.refusals.mu.Unlock()
+	if refused {
+		l.NoteHandshake(client, false)
+	}
 }
 
 func (c refuser) after(completed bool) refuser {
