@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/silence"
 )
 
 const (
@@ -28,6 +29,7 @@ type author struct {
 	posted   stretch.Ranges // the writes that the hub has, that are queued for it, or that need no post
 	withheld bool           // one of those is a record of care that is too large to post
 	done     bool           // at the last look, every write had been dealt with
+	visit    silence.Visit  // as it was last announced
 	routine  map[series]int // how many notes and vital signs it has dealt with since it was last done
 }
 
@@ -75,8 +77,14 @@ func (v *View) postOwnWrites() {
 		if a.withheld {
 			before = never
 		}
-		if said := v.words.latest(v.cfg.Self); v.uplink != nil && (!wasDone || said != nil && said.Visit != v.cfg.Phone.Visit()) {
+		visit := v.cfg.Phone.Visit()
+		if v.uplink != nil && (!wasDone || visit != a.visit) {
 			v.uplink.feed.owesHeard = true
+		}
+		if visit != a.visit {
+			a.visit = visit
+			v.signWord()
+			v.announceVisit(v.cfg.Self, visit.Opened)
 		}
 		v.heard[v.cfg.Self] = hearing{at: v.clock, unposted: before, posted: slices.Clone(a.posted)}
 	}

@@ -40,6 +40,7 @@ type feed struct {
 	// These are what it has been sent of each.
 	toldWords  map[event.PhoneID]*word
 	hasOutside map[wire.Outside]bool
+	toldVisits map[event.ID]*word // by boot
 	hasLists   []wire.Visitors
 
 	sentAt     time.Duration // when it was last sent a batch

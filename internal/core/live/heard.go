@@ -69,12 +69,11 @@ func (v *View) heardFor(p *peer) (list []wire.Heard) {
 		phones, detailed = slices.Clone(phones), false
 	}
 	for _, visitor := range v.Visitors() {
-		wanted := p.feed.all || visitor.Opened.HasAny(func(chart uint32) bool { return p.feed.topics[post.Topic(chart)] })
 		switch _, known := v.heard[visitor.Phone]; {
-		case !v.hub || !wanted:
-		case !known:
-			if word := p.feed.unsent(visitor.Phone, v.words.latest(visitor.Phone), v.clock, false); word != nil {
-				list = append(list, wire.Heard{Phone: visitor.Phone, Age: notHeard, Word: word})
+		case !v.hub || !p.feed.showsAny(visitor.Opened):
+		case !known || visitor.word != v.words.latest(visitor.Phone):
+			if p.feed.learnsVisit(visitor.word) {
+				list = append(list, wire.Heard{Phone: visitor.Phone, Age: notHeard, Word: visitor.word.signed})
 			}
 		case !p.feed.all:
 			phones = append(phones, visitor.Phone)

@@ -189,6 +189,8 @@ func (*bench) Settled() event.Position { return event.Position{} }
 func (*bench) Outside() []event.Entry  { return nil }
 func (*bench) KeepWords([]wire.Heard)  {}
 
+func (*bench) EarlierBoots() []uint32 { return nil }
+
 func (*bench) Visit() (_ silence.Visit) { return }
 
 func (*bench) ListedVisitors() []wire.Visitors { return nil }

@@ -37,6 +37,8 @@ type Phone interface {
 	Outside() []event.Entry
 	// Visit names the charts of other wards that its app has lately shown.
 	Visit() silence.Visit
+	// EarlierBoots is as in post.Word.
+	EarlierBoots() []uint32
 	// ListedVisitors gives the lists that servers have sent it.
 	ListedVisitors() []wire.Visitors
 	// KeepWords stores some, in place of the last, for the next boot's Recall.

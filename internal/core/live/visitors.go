@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
@@ -18,29 +19,63 @@ type Visitor struct {
 	Phone  event.PhoneID
 	Opened silence.Opened
 	Ago    time.Duration // since it was heard
+	word   *word
 }
 
-// Visitors leaves out the phones that were put away, once their visits have lapsed.
-func (v *View) Visitors() (all []Visitor) {
-	for phone := range v.words.of {
-		w := v.words.latest(phone)
-		if w.Visit.Opened == "" {
-			continue
-		}
-		ago := v.clock - cmp.Or(v.heard[phone].at, w.came)
-		if !w.Visit.PutAway || ago < silence.OpenedFor {
-			all = append(all, Visitor{Phone: phone, Opened: w.Visit.Opened, Ago: ago})
+// visiting gives those of a phone's words that name charts. Words of different boots can come in any order, so each stands
+// until another says that it came later.
+func (w *words) visiting(phone event.PhoneID) (found []*word) {
+	for _, one := range w.of[phone] {
+		follows := func(other *word) bool { return slices.Contains(other.Earlier, uint32(one.Boot)) }
+		if one.Visit.Opened != "" && !slices.ContainsFunc(w.of[phone], follows) {
+			found = append(found, one)
 		}
 	}
-	slices.SortFunc(all, func(a, b Visitor) int { return cmp.Compare(a.Phone, b.Phone) })
+	return found
+}
+
+// Visitors leaves out the phones that were put away, once their visits have lapsed. It may give a phone more than once.
+func (v *View) Visitors() (all []Visitor) {
+	for phone := range v.words.of {
+		for _, w := range v.words.visiting(phone) {
+			ago := v.clock - cmp.Or(v.heard[phone].at, w.came)
+			if !w.Visit.PutAway || ago < silence.OpenedFor {
+				all = append(all, Visitor{Phone: phone, Opened: w.Visit.Opened, Ago: ago, word: w})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Visitor) int { return cmp.Compare(a.Phone, b.Phone) })
 	return all
+}
+
+// announceVisit has a hub pass on a change of visits without waiting to be asked, since it may itself be about to go.
+func (v *View) announceVisit(phone event.PhoneID, opened silence.Opened) {
+	for _, p := range v.peers {
+		if f := &p.feed; v.hub && f.started && (f.showsAny(opened) || slices.Contains(f.phones, phone)) {
+			f.owesHeard = true
+		}
+	}
+}
+
+func (f *feed) showsAny(opened silence.Opened) bool {
+	return f.all || opened.HasAny(func(chart uint32) bool { return f.topics[post.Topic(chart)] })
+}
+
+// learnsVisit notes that a peer is sent a visitor's word, and reports whether that is new.
+func (f *feed) learnsVisit(w *word) (isNew bool) {
+	if f.toldVisits == nil {
+		f.toldVisits = map[event.ID]*word{}
+	}
+	boot := event.ID{Phone: w.Phone, Boot: w.Boot}
+	isNew, f.toldVisits[boot] = f.toldVisits[boot] != w, w
+	return isNew
 }
 
 // keepVisitors has the phone store the visitors' words, since one that has left reach cannot give its word again.
 func (v *View) keepVisitors() {
 	var words []wire.Heard
 	for _, visitor := range v.Visitors() {
-		words = append(words, wire.Heard{Phone: visitor.Phone, Word: v.words.latest(visitor.Phone).signed})
+		words = append(words, wire.Heard{Phone: visitor.Phone, Word: visitor.word.signed})
 	}
 	if len(words) > 0 || v.keepsVisitors {
 		v.cfg.Phone.KeepWords(words)

@@ -58,7 +58,7 @@ func (v *View) signWord() {
 		return
 	}
 	v.words.signed++
-	next.Number = v.words.signed
+	next.Number, next.Earlier = v.words.signed, v.cfg.Phone.EarlierBoots()
 	v.words.of[v.cfg.Self] = []*word{{Word: next, signed: next.Sign(v.cfg.Site, v.cfg.Secret), came: v.clock}}
 }
 
@@ -136,15 +136,15 @@ func (v *View) takeWord(phone event.PhoneID, signed post.SignedWord) {
 	if err != nil || opened.Phone != phone || slices.ContainsFunc(all, func(w *word) bool { return w.Boot == opened.Boot && w.Number >= opened.Number }) {
 		return
 	}
-	wasVisitor := len(all) > 0 && v.words.latest(phone).Visit.Opened != ""
-	sameVisit := len(all) > 0 && v.words.latest(phone).Visit == opened.Visit
+	before := v.words.visiting(phone)
 	all = slices.DeleteFunc(all, func(w *word) bool { return w.Boot == opened.Boot })
 	w := &word{Word: opened, signed: signed, came: v.clock}
 	v.words.of[phone] = append(all[max(len(all)+1-bootsKept, 0):], w)
 	v.noteOwed(w)
 	v.passOnAnswers(w)
-	if !sameVisit && (wasVisitor || w.Visit.Opened != "") {
+	if !slices.EqualFunc(before, v.words.visiting(phone), func(a, b *word) bool { return a.Boot == b.Boot && a.Visit == b.Visit }) {
 		v.keepVisitors()
+		v.announceVisit(phone, w.Visit.Opened)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 )
 
@@ -60,5 +61,29 @@ func TestOnlyAWordWithItsNumberAnswersACall(t *testing.T) {
 	b.report(t, saying(otherKey, post.Word{Phone: 1, Number: 2, Calls: []uint64{7}}))
 	if !b.HasAnswered(1, 6) || b.HasAnswered(1, 7) {
 		t.Error("a true answer is not taken, or a forged one is")
+	}
+}
+
+// A hub that was off may bring the word of an earlier boot last.
+func TestABootsVisitsEndOnlyOnTheWordOfOneThatFollowedIt(t *testing.T) {
+	visit := func(boot uint64, chart uint32, earlier ...uint32) post.Word {
+		return post.Word{Phone: 1, Boot: boot, Number: 1, Visit: silence.Visit{Opened: silence.OpenedOf(chart)}, Earlier: earlier}
+	}
+	opened := func(words ...post.Word) (all silence.Opened) {
+		b := newBench(t)
+		for _, w := range words {
+			b.report(t, saying(memberKey, w))
+		}
+		for _, visitor := range b.Visitors() {
+			all += visitor.Opened
+		}
+		return all
+	}
+	old, next, muchLater := visit(1, 10), visit(2, 20, 1), visit(9, 90, 8)
+	if want := silence.OpenedOf(20); opened(old, next) != want || opened(next, old) != want {
+		t.Error("the later boot's visit does not take the place of the earlier's")
+	}
+	if both := opened(muchLater, old); !both.Has(10) || !both.Has(90) {
+		t.Error("of two boots in no known order, one's visit is dropped")
 	}
 }

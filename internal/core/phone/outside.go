@@ -12,12 +12,12 @@ import (
 // outsideEntries is how many of the newest entries are searched for those. It is over half a minute's at a busy site.
 const outsideEntries = 2048
 
-// Outside gives the API's records among the last that the phone holds, and any that it keeps and that Settled does not
-// speak for. Every open app holds the latter, so to spare the air only their keepers name them.
+// Every open app holds the records that Settled does not speak for. If there are more than this, which takes over ten writes
+// a second, only their keepers name them, to spare the air.
+const mostUnsettled = 256
+
+// Outside gives the API's records among the last that the phone holds, and any that Settled does not speak for.
 func (m meshed) Outside() (outside []event.Entry) {
-	needless := func(e event.Entry) bool {
-		return e.ID.Phone != 0 && (!m.Settled().Before(e.Position) || !m.p.state.Duty.Has(e.Position))
-	}
 	items := slices.Clone(m.p.runStore.Items())
 	slices.SortStableFunc(items, func(a, b runstore.Item) int { return b.Span.Last().Compare(a.Span.Last()) })
 	room := outsideEntries
@@ -27,7 +27,11 @@ func (m meshed) Outside() (outside []event.Entry) {
 		}
 		room -= it.Span.Len()
 		entries, _ := m.p.Read(it) // what cannot be read here is left to the other phones that hold it
-		outside = append(outside, slices.DeleteFunc(entries, needless)...)
+		outside = append(outside, entries...)
 	}
-	return outside
+	settled := func(e event.Entry) bool { return !m.Settled().Before(e.Position) }
+	many := len(slices.DeleteFunc(slices.Clone(outside), settled)) > mostUnsettled
+	return slices.DeleteFunc(outside, func(e event.Entry) bool {
+		return e.ID.Phone != 0 && (settled(e) || many && !m.p.state.Duty.Has(e.Position))
+	})
 }

@@ -28,3 +28,13 @@ func (p *Phone) onVisitors(m *wire.Visitors) {
 }
 
 func (m meshed) ListedVisitors() []wire.Visitors { return m.p.visitors }
+
+func (m meshed) EarlierBoots() (earlier []uint32) {
+	const most = 3 // every word carries them
+	for _, boot := range m.p.state.Boots {
+		if boot != m.p.outbox.next.Boot {
+			earlier = append(earlier, uint32(boot))
+		}
+	}
+	return earlier[max(len(earlier)-most, 0):]
+}

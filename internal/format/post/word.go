@@ -27,6 +27,7 @@ type Word struct {
 	Unposted event.Position
 	Listed   []Listed // its newest records of care
 	Visit    silence.Visit
+	Earlier  []uint32 // the low bits of the phone's last few boots, whose visits this word takes the place of
 }
 
 // Listed names one post on one topic.

@@ -1,6 +1,8 @@
 package app
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +86,34 @@ func TestADoseThatWasSavedJustBeforeItsPhoneAndTheServerWentIsNotPlainlyDue(t *t
 			w.work(time.Second + lasted)
 			w.stop()
 			beas.setReach(true)
+			w.wantDoubt(true)
+		})
+	}
+}
+
+func TestAnyPhoneThatHoldsALastDoseSpeaksOfIt(t *testing.T) {
+	const colleagues = 5 // more than keep it
+	for stays := range colleagues {
+		withVisitor(t, fmt.Sprint(stays), func(w *visitedWard) {
+			var others []offline
+			for i := range colleagues {
+				others = append(others, w.enrol(fmt.Sprint("colleague ", i), "theatre"))
+			}
+			w.workAll(time.Minute)
+			w.bea.Close()
+			w.amal.Close()
+			w.hub.Close()
+			w.chen.write("P-1", "drug_dose", morphineDose)
+			useAll(8*time.Second, others...)
+			w.chen.Close()
+			w.stop()
+			for _, a := range slices.Delete(others, stays, stays+1) {
+				a.Close()
+			}
+			w.restartHub(w.hub)
+			w.reopen(&w.amal)
+			w.reopen(&w.bea)
+			w.work(time.Minute)
 			w.wantDoubt(true)
 		})
 	}

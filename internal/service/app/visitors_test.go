@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/core/live"
 )
 
 // A visitedWard also has chen, of another ward.
@@ -165,4 +166,21 @@ func TestAVisitorWhoOnlyLookedLeavesNoLastingDoubt(t *testing.T) {
 			w.bea.wantDue(drugs.DueYes)
 		})
 	}
+}
+
+func TestAHubPassesOnAVisitAtOnce(t *testing.T) {
+	withVisitor(t, "and its end", func(w *visitedWard) {
+		known := func() (n int) {
+			w.bea.view(func(v *live.View) { n = len(v.Visitors()) })
+			return n
+		}
+		w.beginOutage()
+		if w.visit(); known() != 1 {
+			w.t.Error("the ward has not heard of the visit")
+		}
+		w.workAll(time.Minute)
+		if w.chen.Close(); known() != 0 {
+			w.t.Error("the ward has not heard of its end")
+		}
+	})
 }
