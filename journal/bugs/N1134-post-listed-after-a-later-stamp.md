@@ -6,6 +6,6 @@
 
 **A wrong turn.** Two triages in that state came out right, since the second names the first. Notes name nothing, and nor does a record whose forerunner was already saved.
 
-**Fix.** Two records of one boot, of which only one has a stamp, go by their counters. Those of different boots still go by their stamps, until the app has both.
+**Fix.** Two records of one boot, of which only one has a stamp, go by their counters. Two of different boots came out right when tried, with the first still unsaved. With it saved, they were not tried.
 
 **Test.** `TestAPostIsListedBeforeItsAuthorsLaterStampedWrite`, which failed before. It hands the app that stamp directly, and the tester's run was not repeated.

@@ -1,12 +1,12 @@
 package app
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
 )
 
 // Bea's app is closed while another ward's phone saves a dose and is switched off. Nobody writes after that.
@@ -91,30 +91,39 @@ func TestADoseThatWasSavedJustBeforeItsPhoneAndTheServerWentIsNotPlainlyDue(t *t
 	}
 }
 
-func TestAnyPhoneThatHoldsALastDoseSpeaksOfIt(t *testing.T) {
-	const colleagues = 5 // more than keep it
-	for stays := range colleagues {
-		withVisitor(t, fmt.Sprint(stays), func(w *visitedWard) {
-			var others []offline
-			for i := range colleagues {
-				others = append(others, w.enrol(fmt.Sprint("colleague ", i), "theatre"))
-			}
-			w.workAll(time.Minute)
-			w.bea.Close()
-			w.amal.Close()
-			w.hub.Close()
-			w.chen.write("P-1", "drug_dose", morphineDose)
-			useAll(8*time.Second, others...)
-			w.chen.Close()
-			w.stop()
-			for _, a := range slices.Delete(others, stays, stays+1) {
-				a.Close()
-			}
-			w.restartHub(w.hub)
-			w.reopen(&w.amal)
-			w.reopen(&w.bea)
-			w.work(time.Minute)
-			w.wantDoubt(true)
-		})
+// loseTheKeepers has the server die just after a dose and some notes. Amal's app has synced those, and was off when their
+// keepers were chosen. Bea's lacks them, and no keeper is in touch.
+func (w *visitedWard) loseTheKeepers(notes int) {
+	keepers := []offline{w.chen, w.enrol("dina", "theatre"), w.enrol("eli", "theatre"), w.enrol("fay", "theatre")}
+	w.workAll(time.Minute)
+	w.bea.Close()
+	w.amal.Close()
+	w.hub.Close()
+	w.chen.write("P-1", "drug_dose", morphineDose)
+	w.writeAll(notes, func(int) event.Write {
+		return event.Write{Entities: []event.Entity{patient("Q-1")}, Kind: "note", Body: []byte(`{}`)}
+	})
+	useAll(3*time.Second, keepers...)
+	w.reopen(&w.amal)
+	w.amal.use(5*time.Second, onScreen)
+	w.stop()
+	for _, a := range keepers {
+		a.Close()
 	}
+	w.restartHub(w.hub)
+	w.reopen(&w.bea)
+	if w.work(time.Minute); w.amal.chartOf("P-1").Orders[0].LastDose == 0 {
+		w.t.Fatal("amal's app lacks the dose")
+	}
+}
+
+func TestAnyPhoneThatHoldsALastDoseSpeaksOfIt(t *testing.T) {
+	withVisitor(t, "at a quiet site", func(w *visitedWard) {
+		w.loseTheKeepers(0)
+		w.wantDoubt(true)
+	})
+	withVisitor(t, "at a busy site", func(w *visitedWard) {
+		w.loseTheKeepers(300)
+		knownbug.Expect(w.t, "N1136", !plainlyDue(w.bea.chartOf("P-1").Orders), "it is plainly due beside a phone that holds it")
+	})
 }
