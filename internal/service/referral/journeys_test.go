@@ -224,6 +224,21 @@ func TestAFileReplacesOnlyTheTriageThatItsAuthorHadSeen(t *testing.T) {
 	r.a.expect("seen", []any{r.a.chart("P").Triage.Category, r.a.alerts("P")}, "[yellow []]")
 }
 
+func TestARepeatedFileGivesALaterStayNoTriageThatWasReplaced(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "P", "triage", `{"category":"yellow"}`)
+	r.send(r.a, "P", r.b)
+	r.write(r.b, "P", "triage", `{"category":"green"}`)
+	r.send(r.b, "P", r.c)
+	r.write(r.a, "P", "allergy", `{"substance":"nuts"}`)
+	file := r.file(r.a, "P")
+	r.c.admit(file)
+	r.write(r.c, "P", "discharge", `{"outcome":"home"}`)
+	r.write(r.c, "P", "register", `{"admit":true,"stay":"new"}`)
+	r.c.admit(file)
+	r.c.expect("the triage", r.c.chart("P").Triage.Category, "")
+}
+
 func TestARetypedRegistrationIsTheSamePatient(t *testing.T) {
 	r, wrong := newRegion(t)
 	r.send(r.a, "P", r.b)

@@ -244,9 +244,13 @@ func (w *writer) lacks(f fact) bool {
 	case f.kind == record.KindTask:
 		return (w.newest || len(held) == 0) && (w.newStay || len(w.openTasks(f)) == 0) && !slices.ContainsFunc(w.here.closings[f], inForce)
 	case f.kind == record.KindTriage:
-		return (w.newest || len(held) == 0) && !slices.ContainsFunc(w.triages(), func(r *record.Record) bool {
+		covers := func(r *record.Record) bool {
 			return slices.Contains(held, r) || r.SawElsewhere(f.original) && inForce(r)
-		})
+		}
+		if w.newest {
+			return !slices.ContainsFunc(w.triages(), covers)
+		}
+		return len(held) == 0 && !slices.ContainsFunc(record.History(w.chart.Timeline).Of(record.KindTriage), covers)
 	case w.newest && w.latestSigns[f]:
 		return w.newStay || !slices.ContainsFunc(held, w.inPresentStay)
 	}
