@@ -17,3 +17,6 @@ form displaces one of another form.
 **The first fix did harm,** as a second tester showed. It took a bolus to rule out an injection, so a child's bolus escaped the
 injection's maximum by weight. And it gave "Sevredol injection" its oral row. Only forms with known routes now rule each other out,
 and a dose's own form comes before its name's row.
+
+A third tester then showed that "Perfalgan injection" escaped `paracetamol infusion: Perfalgan`. A row that the dose names now gives way
+only to one of another form.

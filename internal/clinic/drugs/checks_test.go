@@ -113,6 +113,8 @@ func TestAMaximumHoldsHoweverItsDrugIsWritten(t *testing.T) {
 		{"morphine injection | 0.1 mg/kg\nmorphine infusion | 100 mg", "morphine infusion", "IV", "weight"},
 		{"morphine oral: Morfex | 100 mg\nmorphine injection | 10 mg", "Morfex injection", "", "is over"},
 		{"morphine syrup: Morfex | 10 mg\nmorphine tablets | 100 mg", "Morfex tablets", "oral", ""},
+		{"morphine infusion: Morfex | 10 mg\nmorphine | 100 mg", "Morfex injection", "IV", "is over"},
+		{"morphine tablets: Morfex | 10 mg\nmorphine oral | 100 mg", "Morfex capsules", "oral", "is over"},
 		{"morphine | 100 mg", "morphine PCA", "IV", ""},
 		{"paracetamol | 1 g", "paracetamol suppository", "", ""},
 		{"lidocaine | 200 mg\nadrenaline | 1 mg", "lidocaine with adrenaline", "", ""},

@@ -64,14 +64,19 @@ func (t *Table) mannerGiven(drug *name, route string) manner {
 	if own := mannerOf(drug.written, route); len(own.forms) > 0 {
 		return own
 	}
-	said, spelt := drug.written, " "+spellingKey(drug.written)+" "
+	inName, _ := parseRoute(drug.written)
+	return mannerOf(drug.written+" "+strings.Join(t.rowsNamedBy(drug), " "), cmp.Or(route, inName))
+}
+
+// rowsNamedBy gives the titles of the rows whose other names a drug's name has.
+func (t *Table) rowsNamedBy(drug *name) (titles []string) {
+	spelt := " " + spellingKey(drug.written) + " "
 	for _, other := range t.otherNames {
 		if strings.Contains(spelt, " "+other.key+" ") {
-			said += " " + other.title
+			titles = append(titles, other.title)
 		}
 	}
-	inName, _ := parseRoute(drug.written)
-	return mannerOf(said, cmp.Or(route, inName))
+	return titles
 }
 
 // An otherName is one that a site gave to a row whose title only qualifies a drug.

@@ -43,7 +43,7 @@ func parseLimit(written string) (limit, error) {
 // limitsOf gives the site's maximums for each drug in a name, by a route. If the route is not known, they all hold.
 // A drug with no maximum in its own rows has those of the rows that it is part of, or that are part of it.
 func (t *Table) limitsOf(drug *name, route string) (all []limit) {
-	given := t.mannerGiven(drug, route)
+	given, named := t.mannerGiven(drug, route), t.rowsNamedBy(drug)
 	if route == "" {
 		route, _ = parseRoute(drug.written)
 	}
@@ -56,7 +56,10 @@ func (t *Table) limitsOf(drug *name, route string) (all []limit) {
 		}
 		limits = slices.DeleteFunc(limits, func(l limit) bool { return compareRoutes(l.route, route) == differ })
 		for _, l := range limits {
-			if slices.ContainsFunc(limits, func(other limit) bool { return other.displaces(l, given) }) {
+			givesWay := func(other limit) bool { // a row that the dose names does so only to one of another form
+				return other.displaces(l, given) && (len(other.manner.forms) > 0 || !slices.Contains(named, l.row))
+			}
+			if slices.ContainsFunc(limits, givesWay) {
 				continue
 			}
 			if t.generics[spellingKey(l.row)] != key || len(drug.drugs) > 1 {
