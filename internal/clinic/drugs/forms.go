@@ -79,7 +79,7 @@ func (t *Table) rowsNamedBy(drug *name) (titles []string) {
 	return titles
 }
 
-// An otherName is one that a site gave to a row whose title only qualifies a drug.
+// An otherName is one that a site gave to a row whose title has a form or a route.
 type otherName struct{ key, title string }
 
 // ofOtherForm reports whether both name a form, and share none.

@@ -122,7 +122,7 @@ func (t *Table) addDrug(line string) error {
 		}
 	}
 	for _, written := range others {
-		if qualified && spellingKey(written) != key {
+		if len(mannerOf(title, "").stated) > 0 && spellingKey(written) != key {
 			t.otherNames = append(t.otherNames, otherName{spellingKey(written), title})
 		}
 	}
