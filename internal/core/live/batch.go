@@ -7,7 +7,6 @@ import (
 
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/model/pack"
 )
 
 const (
@@ -192,7 +191,7 @@ func (v *View) sendBatch(p *peer, withBacklog bool) {
 		news.Heard, news.Echo, f.owesHeard = v.heardFor(p), (v.clock + p.offset).Milliseconds(), false
 	}
 	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard)+len(news.Outside)+len(news.Visitors) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
-		batch.News = p.out.news.Compress(pack.Encode(news))
+		batch.News = p.out.packNews(*news)
 	}
 	f.owesAnswer, f.owesYours, f.slotAt, f.sentAt = false, false, 0, v.time.Now
 	v.cfg.Send(p.Link, batch)

@@ -24,7 +24,7 @@ type bench struct {
 	*View
 	situation Situation
 	sent      int // messages
-	streams   map[Link]*[2]post.Stream
+	streams   map[Link]*streams
 }
 
 var (
@@ -42,9 +42,9 @@ func chartTopic(key string) post.Topic { return post.NewTopic(post.Chart, key) }
 
 // newBench has the reader subscribe to chart "0".
 func newBench(t *testing.T) *bench {
-	b := &bench{situation: Situation{Serverless: true}, streams: map[Link]*[2]post.Stream{writer.Link: {}, reader.Link: {}}}
+	b := &bench{situation: Situation{Serverless: true}, streams: map[Link]*streams{}}
 	b.View = New(Config{
-		Self: 9, Phone: b, Send: func(Link, wire.Message) { b.sent++ },
+		Self: 9, Secret: memberKey, Phone: b, Send: func(Link, wire.Message) { b.sent++ },
 		KeyOf: func(event.PhoneID) (trust.Key, bool) { return memberKey.Key(), true },
 	})
 	b.Topics = func(e *event.Event) []post.Topic { return []post.Topic{chartTopic(e.Entities[0].Key)} }
@@ -75,8 +75,12 @@ func signed(key trust.Secret, n, chart int) post.Post {
 }
 
 func (b *bench) deliver(from Route, news wire.PostsNews, posts ...post.Post) error {
-	batch := &wire.Posts{Fresh: len(posts), Current: true, News: b.streams[from.Link][1].Compress(pack.Encode(news))}
-	batch.Signatures, batch.Packed = b.streams[from.Link][0].Pack(posts)
+	if b.streams[from.Link] == nil {
+		b.streams[from.Link] = &streams{}
+	}
+	out := b.streams[from.Link]
+	batch := &wire.Posts{Fresh: len(posts), Current: true, News: out.packNews(news)}
+	batch.Signatures, batch.Packed = out.posts.Pack(posts)
 	return b.Receive(from, batch)
 }
 

@@ -145,7 +145,7 @@ type View struct {
 // A peer is the phone at the other end of a link.
 type peer struct {
 	Route
-	in, out  struct{ posts, news post.Stream }
+	in, out  streams
 	offset   time.Duration // its clock is ahead of View.clock by at least this
 	spokeAt  time.Duration // by View.clock; zero if it has said nothing
 	failedAt time.Duration // by Time.Running, when it last left a Watch unanswered

@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 const (
@@ -190,7 +189,7 @@ func (v *View) sendWatch(p *peer, message *wire.Watch) {
 
 func (v *View) onPosts(p *peer, batch *wire.Posts) error {
 	posts, errPosts := p.in.posts.Unpack(batch.Signatures, batch.Packed)
-	news, errNews := p.unpackNews(batch.News)
+	news, errNews := p.in.unpackNews(batch.News)
 	if err := cmp.Or(errPosts, errNews); err != nil {
 		return err
 	}
@@ -213,21 +212,6 @@ func (v *View) onPosts(p *peer, batch *wire.Posts) error {
 	v.takeHeard(p, news)
 	v.trim()
 	return nil
-}
-
-func (p *peer) unpackNews(packed []byte) (*wire.PostsNews, error) {
-	news := &wire.PostsNews{}
-	encoded, err := p.in.news.Expand(packed)
-	if len(encoded) > 0 && (pack.Decode(encoded, news) != nil || !validNews(news)) {
-		return nil, errMalformed
-	}
-	return news, err
-}
-
-func validNews(n *wire.PostsNews) bool {
-	return max(len(n.Done), len(n.Cut)) <= wire.MaxTopics && validDigests(n.Fetch) && len(n.Heard) <= wire.MaxHeard && len(n.Outside) <= wire.MaxOutside &&
-		len(n.Visitors) <= wire.MaxVisitorLists &&
-		!slices.ContainsFunc(n.Heard, func(h wire.Heard) bool { return !validHeard(h) }) && (n.Yours == nil || validHeard(*n.Yours))
 }
 
 // takeAnswer notes what a batch says about the subscription.

@@ -108,7 +108,7 @@ type Heard struct {
 	// Unposted is the last position of the phone's writes that a server has made safe, and that it does not post.
 	Unposted event.Position
 	Posted   stretch.Ranges  // the writes that it has dealt with; only hubs and the phone itself are told
-	Word     post.SignedWord // its latest; empty if that has been sent under this subscription
+	Word     post.SignedWord // its latest, shortened on the way by a post.WordStream; empty if that has been sent under this subscription
 }
 
 // NextPosts asks for more of a backlog.
