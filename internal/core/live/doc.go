@@ -27,4 +27,5 @@
 //	heard.go   who has been heard, and when
 //	word.go    what each author signs for, so that no hub need be trusted; call.go asks for that afresh
 //	outside.go records from the API, which nobody posts
+//	streams.go compressing what goes over a link
 package live

@@ -15,5 +15,9 @@
 // A digest's newest mark covers 8 posts, and each older one covers four times as many, up to 64. A batch's writes, each after
 // its length, are one zstd frame whose dictionary is the last 32 KiB that went the same way.
 //
-// A [Word] is signed in the same way as a post, after `lifeboat 1 word\n`.
+// A [Word] is signed in the same way as a post, after `lifeboat 1 word\n`. On a link it is sent as
+//
+//	[head, from, to, tail]
+//
+// where from and to mark the bytes of that phone's last word on the link that go between head and tail.
 package post
