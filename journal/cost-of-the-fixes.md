@@ -45,6 +45,10 @@ Times are in seconds. With both builds, `ridgeback-wifi` ended `whole`, and `ten
 
 The outage is measured for 20 s, after the drill has skipped through over 17 minutes of it. The last column is of the 10 s before the server dies. It was slow in three of the old build's runs and all six of the new one's, and we do not know why.
 
+## Runs that gave no verdict
+
+To find the cause, we ran 24 smaller drills of `e5b7a846` and `c17ddb1b`, as they are and with each of six suspects switched off. We allowed them two minutes, which was too little, and all were stopped before their reports.
+
 ## Other costs
 
 These are the larger ones that each bug's file records. They were not measured again, and those files have many smaller ones.
@@ -54,7 +58,7 @@ These are the larger ones that each bug's file records. They were not measured a
 | Air | Signed words took 2 to 4 points more of the channel, in short outages at sites with little history. | [R30](bugs/R30-hub-withholds-a-dose.md) |
 | | On a full channel, colleagues' records wait 11 to 47% longer, and copies 5 to 43% less, in a model. | [R8](bugs/R8-a-full-channel-stays-full.md) |
 | | More vital signs go to a whole ward in an outage. The airtime was not measured. | [T9](bugs/T9-urgent-vitals-never-shown.md), [T10](bugs/T10-flag-of-two-sets.md) |
-| | Lists of visitors take up to 8 KiB a second. | [N1082](bugs/N1082-N1085-visitors-spellings-and-versions.md) |
+| | Lists of visitors take up to 8 KiB a second. | [N1082](bugs/N1082-N1083-a-visitors-opened-charts.md) |
 | | A backlog is about 3% larger. | [U5](bugs/U5-stop-listed-before-its-order.md) |
 | Waits | Recording a dose takes about three round trips, or 3 s if a phone does not answer. | [R4](bugs/R4-given-dose-due-around-an-outage.md) |
 | | A check of a wristband can wait 3 s for the server. | [X5](bugs/X5-used-wristband-taken-unasked.md) |
