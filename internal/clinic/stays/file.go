@@ -106,6 +106,11 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	if c.names.filed[r] != nil {
 		return at, true
 	}
+	// No form asks which stay a fluid is of, so it follows the care that staff have filed, whichever stay its phone showed.
+	if last := len(periods) - 1; r.Kind == record.KindFluids && periods[last].firstFiled != nil && !r.UncheckedTime() &&
+		r.CareTime() >= periods[last].firstFiled.CareTime() && c.after(r, periods[last-1].Discharge) {
+		return last, true
+	}
 	// Whoever had not heard of the discharge could not have known that the patient might be back. And paperwork that gives
 	// a time of care after the discharge contradicts itself.
 	if end := periods[at].Discharge; end != nil && c.after(r, end) && (!c.knew(r, end) || showsPresence(r) && (r.DoneEarlier() || c.sinceFiledReturn(r, periods))) {

@@ -174,7 +174,8 @@ func (c *Chart) RaiseSpareDischarge(in *record.Inbox, say record.Describer) {
 	}
 	before := c.Stays[len(c.Stays)-2]
 	discharges := before.Landmarks.Of(record.KindDischarge)
-	if len(discharges) < 2 || !before.Unconfirmed {
+	accountedFor := len(discharges) < 2 && (len(before.arrivals) > 0 || before == c.Stays[0])
+	if accountedFor || !before.Unconfirmed {
 		return
 	}
 	for _, spare := range record.Tail(discharges, record.LeastReach) {

@@ -119,3 +119,10 @@ func TestADischargeWithNoServerClearsABoardThatLacksRoutineRecords(t *testing.T)
 		t.Error(findings)
 	}
 }
+
+// And this one. A phone still shows the earlier stay when a drink is typed, so the drink names that stay.
+func TestAFluidThatNamesTheEarlierStayFollowsFiledCare(t *testing.T) {
+	if findings := Play(t, Sites(52002400, storiesOnSite)[0], Options{}).Findings; len(findings) > 0 {
+		t.Error(findings)
+	}
+}
