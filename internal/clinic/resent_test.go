@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -194,6 +195,36 @@ func TestCorrectingOneStepOfAnInfusionLeavesItsStart(t *testing.T) {
 			s.Write(0, "P", "drug_dose", step, "in-progress", order)
 			s.Write(1, "P", "correction", `{"target":%q}`, s.Write(0, "P", "drug_dose", step, status, order))
 			equal(t, status+" "+names, patient(t, s, "P").Orders[0].RunningRate, "5 mg/h")
+		}
+	}
+}
+
+func TestCorrectingAVersionThatNamesNoOrderLeavesAnInfusionButNotABolusBesideIt(t *testing.T) {
+	const version = `{"resourceType":"MedicationAdministration","id":"a","drug":"morphine","effectiveDateTime":"2026-03-01T02:02:00Z","status":%s}`
+	for _, c := range []struct {
+		first, last string
+		filed       bool
+		left        int
+	}{
+		{`"in-progress","rate":"5 mg/h"`, `"completed"`, false, 1},
+		{`"in-progress"`, `"completed","dose":"50 mg"`, false, 1},
+		{`"completed","rate":"5 mg/h"`, `"completed","dose":"50 mg"`, false, 1},
+		{`"completed","dose":"5 mg/h"`, `"completed","dose":"50 mg/h"`, false, 1},
+		{`"completed","dose":"50 mg"`, `"completed","dose":"5 mg"`, true, 1},
+		{`"completed","dose":"50 mg"`, `"completed","dose":"5 mg"`, false, 0},
+	} {
+		for _, stop := range []bool{false, true} {
+			s := clinictest.New()
+			s.Write(0, "P", "register", `{"admit":true}`)
+			order := s.Write(0, "P", "drug_order", `{"drug":"morphine","rate":"5 mg/h"}`)
+			if first := s.Write(0, "P", "drug_dose", version, c.first); c.filed {
+				s.Write(1, "P", record.KindFiling, `{"records":[%q],"order":%q}`, first, order)
+			}
+			s.Write(1, "P", "correction", `{"target":%q}`, s.Write(0, "P", "drug_dose", version, c.last))
+			if stop {
+				s.Write(1, "P", "drug_order", `{"stop":%q}`, s.Write(1, "P", "drug_order", `{"drug":"paracetamol"}`))
+			}
+			equal(t, fmt.Sprint("the doses of ", c, stop), len(patient(t, s, "P").Doses), c.left)
 		}
 	}
 }

@@ -102,3 +102,24 @@ func TestASecondFirstVersionOfAFHIROrderIsNewUnlessItIsARetry(t *testing.T) {
 		equal(t, "whether "+dose+" is open", patient(t, s, "P").Orders[2].Open(), open)
 	}
 }
+
+const morphineRequest = `{"resourceType":"MedicationRequest","id":"rx1","status":"active","drug":"morphine","route":"IV",%s}`
+
+func TestAWithheldFHIROrderFallsDueWhenItIsGivenAnotherStart(t *testing.T) {
+	const first, later = "2026-03-01T01:00:00Z", "2026-03-01T06:00:00Z"
+	for _, regimen := range []string{`"dose":"5 mg"`, `"rate":"5 mg/h"`} {
+		request := fmt.Sprintf(morphineRequest, regimen+`,"dosageInstruction":[{"timing":{"event":[%q]}}]`)
+		for _, c := range []struct {
+			given bool
+			start string
+			due   bool
+		}{{false, later, true}, {false, first, false}, {true, later, false}} {
+			s := clinictest.New()
+			s.Write(1, "P", "drug_dose", `{"order":%q,"given":%t}`, s.Write(0, "P", "drug_order", request, first), c.given)
+			for i := range 2 {
+				s.Write(0, "P", "drug_order", request, c.start)
+				equal(t, fmt.Sprint(regimen, c), patient(t, s, "P").Orders[i+1].DueState == drugs.DueYes, c.due)
+			}
+		}
+	}
+}

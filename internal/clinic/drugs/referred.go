@@ -37,7 +37,7 @@ func (l *List) readCourses() {
 			o.course = o.ID.String()
 		}
 		o.delays, o.lastSent, o.goesOnElsewhere = delays[o.course], lastSent[o.course], goesOn[o.course]
-		o.earlier, latest[o.course] = cmp.Or(latest[o.course], o.goesOnFrom()), o
+		o.earlier, latest[o.course] = latest[o.course], o
 	}
 }
 
@@ -62,8 +62,8 @@ func (l *List) continuing(d *dose) *order {
 func (l *List) inheritDoses() {
 	for _, o := range l.orders {
 		own := len(o.doses)
-		if o.earlier != nil && o.earlier.Stopped {
-			for _, d := range record.Tail(o.earlier.doses, record.LeastReach) {
+		if earlier := cmp.Or(o.earlier, o.goesOnFrom()); earlier != nil && earlier.Stopped {
+			for _, d := range record.Tail(earlier.doses, record.LeastReach) {
 				if !d.guessedFor(o) {
 					o.doses = append(o.doses, d)
 				}

@@ -36,11 +36,21 @@ func (l *List) replaceVersions() {
 
 // goesOnFrom gives the earlier version whose doses are an order's own, or nil. A one-off that is ordered anew is wanted again,
 // but an infusion runs on unless staff had stopped it. A scheduled order already waits after any dose of its drug.
+// What was only withheld is wanted again if it has another start.
 func (o *order) goesOnFrom() *order {
-	if e := o.restates; e != nil && (o.Shape == Once && !o.orderedAnew || o.Shape == Infusion && (!o.orderedAnew || len(e.stops) == 0)) {
+	e := o.restates
+	if e == nil || o.movesStartOf(e) && !slices.ContainsFunc(e.doses, func(d *dose) bool { return d.Given }) {
+		return nil
+	}
+	if o.Shape == Once && !o.orderedAnew || o.Shape == Infusion && (!o.orderedAnew || len(e.stops) == 0) {
 		return e
 	}
 	return nil
+}
+
+// movesStartOf reports whether two versions start at different times, other than because each starts when it was sent.
+func (o *order) movesStartOf(e *order) bool {
+	return o.StartsAt != e.StartsAt && (o.StartsAt != o.Time || e.StartsAt != e.Time)
 }
 
 // Versions gives the last two of each FHIR order that has been sent again. No other order replaces one by coming after it.

@@ -73,10 +73,10 @@ func (h History) doseVersions(corrected map[event.ID]bool) (doses []History) {
 			withdrawn[r.Subject()] = true
 		}
 	}
-	underID, infused := map[string][]int{}, sync.OnceValue(h.infused)
+	underID, infused, mayRun := map[string][]int{}, sync.OnceValue(h.infused), sync.OnceValue(h.mayRun)
 	for _, r := range h {
 		id := r.AdministrationID()
-		if id == "" || corrected[r.ID] && (!withdrawn[r.ID] || r.isOneStep(infused())) {
+		if id == "" || corrected[r.ID] && (!withdrawn[r.ID] || r.isOneStep(infused(), mayRun())) {
 			continue
 		}
 		ofDrug := slices.DeleteFunc(slices.Clone(Tail(underID[id], LeastReach)), func(i int) bool {
@@ -127,10 +127,10 @@ func (r *Record) EnteredAfresh(earlier History) (afresh bool) {
 }
 
 // isOneStep reports whether correcting a version undoes only that: it withdraws or halts the dose, or reports on an infusion.
-func (r *Record) isOneStep(infused map[string]bool) bool {
+func (r *Record) isOneStep(infused, mayRun map[string]bool) bool {
 	status, order := r.Field("status"), r.Field("order", "request.reference")
 	of := order[strings.LastIndexByte(order, '/')+1:]
-	if _, onChart := infused[of]; !onChart {
+	if _, onChart := infused[of]; !onChart && mayRun[r.AdministrationID()] {
 		of = r.Drug()
 	}
 	return r.NotDone() || status == "stopped" || status == "on-hold" || infused[strings.ToLower(of)]
@@ -149,7 +149,29 @@ func (h History) infused() map[string]bool {
 		runs, drug := strings.EqualFold(r.Field("shape"), "infusion") || hasRate && !repeats, strings.ToLower(r.Drug())
 		infused[r.ID.String()], infused[drug] = runs, runs || infused[drug]
 	}
+	delete(infused, "") // a stop names no drug
 	return infused
+}
+
+// mayRun says of each FHIR dose's id whether it may be an infusion's. It is a bolus's if every version is a completed amount
+// with no rate, which neither staff nor a referral have put under an order.
+func (h History) mayRun() map[string]bool {
+	mayRun, filed := map[string]bool{}, map[event.ID]bool{}
+	for _, r := range h {
+		if r.Kind == KindFiling {
+			for _, id := range r.MovedRecords() {
+				filed[id] = true
+			}
+		}
+	}
+	for _, r := range h {
+		if id := r.AdministrationID(); id != "" {
+			amount := r.Get("dose").Raw + r.Get("dosage.dose.value").Raw + r.Field("dosage.dose.unit", "dosage.dose.code")
+			hasRate := strings.Contains(amount, "/") || bytes.Contains(r.Body, []byte(`"rate`))
+			mayRun[id] = mayRun[id] || r.Field("status") != "completed" || amount == "" || hasRate || filed[r.ID] || r.Field(FieldCourse) != ""
+		}
+	}
+	return mayRun
 }
 
 // isStepOf reports whether a record goes on from the version before its place, or the one after goes on from it.
