@@ -12,8 +12,9 @@ import (
 // Each of these stories is expected to fail, with the given words.
 func TestStoriesOfKnownBugs(t *testing.T) {
 	for id, words := range map[string]string{
-		"N971": "is not copied",
-		"N974": "reordered",
+		"N971":  "is not copied",
+		"N974":  "reordered",
+		"N1185": "reordered",
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()

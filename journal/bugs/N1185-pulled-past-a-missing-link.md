@@ -1,0 +1,13 @@
+# N1185: a write that a colleague named is listed before its phone's earlier boot
+
+**Found by** the simulator, at seeds 70001982 and 70002711. **Open.** Nothing is lost.
+
+**How it shows.** A phone writes in an outage, restarts, and writes again. A colleague's write names the later one, and is stamped first.
+While the server lacks the writes that link the two boots, it lists the later boot before the earlier, and admits no doubt. The order is right once the link comes.
+
+**Cause.** A pull takes a phone's earlier writes along only as far as links lead (`order/pull.go`). A boot with no link should then be in doubt.
+But `unplaced` in `order/walk.go` decides that before the pulls, and by its stamps this boot follows all the others.
+
+**Wrong guess.** That N1073's fix had caused it. Both tests below fail at dadb352d, before that fix. The story fails on 5 seeds of 30 before and after, and has no restore or clone.
+
+**Tests,** both expected to fail: `TestAPulledWriteFollowsItsPhonesEarlierBootOrIsDoubted`, which has no chance in it, and the story `known/N1185`.
