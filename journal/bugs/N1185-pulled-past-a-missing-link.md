@@ -11,3 +11,5 @@ But `unplaced` in `order/walk.go` decides that before the pulls, and by its stam
 **Wrong guess.** That N1073's fix had caused it. Both tests below fail at dadb352d, before that fix. The story fails on 5 seeds of 30 before and after, and has no restore or clone.
 
 **Tests,** both expected to fail: `TestAPulledWriteFollowsItsPhonesEarlierBootOrIsDoubted`, which has no chance in it, and the story `known/N1185`.
+
+The two seeds show it in a rebuild. The story shows it after a plain outage, while holders bring a phone's boots out of turn. A link that is lost for good leaves it so.
