@@ -13,3 +13,8 @@ But `unplaced` in `order/walk.go` decides that before the pulls, and by its stam
 **Tests,** both expected to fail: `TestAPulledWriteFollowsItsPhonesEarlierBootOrIsDoubted`, which has no chance in it, and the story `known/N1185`.
 
 The two seeds show it in a rebuild. The story shows it after a plain outage, while holders bring a phone's boots out of turn. A link that is lost for good leaves it so.
+
+**Tried, and not kept.** `unplaced` doubted every boot with no link, whatever its stamps. The story then failed on 0 seeds of 30, and seed 70001982 and 75 fresh schedules passed.
+But the site's standing names every such boot's phone, so it would doubt an order that nothing had disturbed. That cost, and the cost to a rebuild, were not measured before the release.
+
+**Left to try.** Have `Index.Order` add that doubt after the pulls, and only for a boot that was pulled to before the end of its phone's other boots.
