@@ -1,6 +1,6 @@
 # N1185: a write that a colleague named is listed before its phone's earlier boot
 
-**Found by** the simulator, at seeds 70001982 and 70002711. **Open.** Nothing is lost.
+**Found by** the simulator, at seeds 70001982, 70002711 and 70006134. **Open.** Nothing is lost.
 
 **How it shows.** A phone writes in an outage, restarts, and writes again. A colleague's write names the later one, and is stamped first.
 While the server lacks the writes that link the two boots, it lists the later boot before the earlier, and admits no doubt. The order is right once the link comes.
@@ -12,7 +12,7 @@ But `unplaced` in `order/walk.go` decides that before the pulls, and by its stam
 
 **Tests,** both expected to fail: `TestAPulledWriteFollowsItsPhonesEarlierBootOrIsDoubted`, which has no chance in it, and the story `known/N1185`.
 
-The two seeds show it in a rebuild. The story shows it after a plain outage, while holders bring a phone's boots out of turn. A link that is lost for good leaves it so.
+The first two seeds show it in a rebuild. The story shows it after a plain outage, while holders bring a phone's boots out of turn. A link that is lost for good leaves it so.
 
 **Tried, and not kept.** `unplaced` doubted every boot with no link, whatever its stamps. The story then failed on 0 seeds of 30, and seed 70001982 and 75 fresh schedules passed.
 But the site's standing names every such boot's phone, so it would doubt an order that nothing had disturbed. That cost, and the cost to a rebuild, were not measured before the release.
