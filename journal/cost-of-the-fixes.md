@@ -1,7 +1,8 @@
 # What the fixes since 0.7.0 cost
 
-A rebuild settles up to 5% later, and its charts come 3 to 5 s later. **The large cost is in an outage.** At 180 busy phones the channel is now nearly full, and copies and colleagues' records miss their targets of 2 s.
-All twelve drills passed their judge, and lost no write. The judge does not hold a drill to those 2 s.
+A rebuild settles 3 to 6% later, its charts come about 2 s later, and its server uses 14 to 29% more CPU. An outage takes 7 to 14 points more of the channel.
+The first timings showed a nearly full channel, on which copies and colleagues' records missed their targets of 2 s. That was [N1190](bugs/N1190-words-fill-the-air.md), and [its fix](#after-n1190s-fix) won most of it back.
+All eighteen full drills passed their judge, and lost no write. The judge does not hold a drill to those 2 s.
 
 ## Method
 
@@ -44,6 +45,24 @@ Times are in seconds. With both builds, `ridgeback-wifi` ended `whole`, and `ten
 | | new | **2.47, 2.63, 3.13** | **5.03, 16.5, 7.70** | **0.77, 0.89, 0.83** | 5.60, 5.70, 2.97 |
 
 The outage is measured for 20 s, after the drill has skipped through over 17 minutes of it. The last column is of the 10 s before the server dies. It was slow in three of the old build's runs and all six of the new one's, and we do not know why.
+
+## After N1190's fix
+
+This is `ca286e0f`, on another machine of the same kind. It did not take turns with 0.7.0, and was built without the web app. The rest of the method is the same.
+
+| The rebuild | Essentials | Charts | Settled | Backlog safe | Stamped, p99 | The same with no backlog | Safe, p99 | MB on the air | Server's CPU | MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ridgeback-wifi` | 11.2 | 11.0 | 22.3 | 6.80 | 2.99 | 0.22 | 3.61 | 32.4 | 23.6 | 348 |
+| | 11.4 | 11.5 | 22.2 | 7.03 | 2.45 | 0.25 | 2.88 | 32.5 | 25.0 | 361 |
+| | 10.3 | 9.56 | 21.5 | 6.28 | 2.20 | 0.15 | 2.73 | 32.5 | 20.2 | 337 |
+| `tent-is-hit` | 9.92 | 9.59 | 20.6 | 6.93 | 2.76 | 0.17 | 3.07 | 32.5 | 21.6 | 338 |
+| | 10.8 | 11.0 | 21.3 | 6.54 | 2.60 | 0.22 | 3.08 | 32.3 | 25.0 | 360 |
+| | 9.50 | 9.00 | 20.7 | 6.04 | 2.37 | 0.22 | 2.58 | 32.2 | 20.8 | 296 |
+
+| Before the rebuild | Copied, p99 | Seen, p99 | The outage's share of the air | Safe before the fault, p99 |
+| --- | --- | --- | --- | --- |
+| `ridgeback-wifi` | 0.87, 1.10, 1.39 | 1.75, 1.88, **2.86** | **0.69, 0.71, 0.72** | 8.13, 8.16, 2.54 |
+| `tent-is-hit` | 0.78, 0.53, 0.56 | 1.66, 1.54, 1.50 | **0.64**, 0.57, 0.57 | 3.86, 4.97, 4.96 |
 
 ## Runs that gave no verdict
 
