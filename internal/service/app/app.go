@@ -82,9 +82,11 @@ type App struct {
 	behind       behind
 	saving       saving
 	stampedQuery stampedQuery
-	checking     []event.Entity // the charts that a form was last checked against
-	typed        []string       // a server's address, from the user
-	lastZone     *time.Location // see zone
+	checking     []event.Entity          // the charts that a form was last checked against
+	typed        []string                // a server's address, from the user
+	lastZone     *time.Location          // see zone
+	lackedSaved  bool                    // see noticeLackOfSaved
+	lastPosts    map[event.PhoneID]int64 // when each phone wrote the newest of its posts that have come
 
 	chartsErased bool                   // since a server said that the phone is revoked, or may not read
 	encrypted    map[runstore.Item]bool // the runs that it was given while it was a holder
@@ -95,6 +97,7 @@ func Open(cfg Config) (*App, error) {
 	cache := usableCache(cfg.Cache)
 	a := &App{cfg: cfg, cache: cache, board: loadBoard(cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
 	a.visits = loadVisits(cache)
+	a.lastPosts = map[event.PhoneID]int64{}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {

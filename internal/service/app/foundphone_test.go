@@ -38,3 +38,29 @@ func TestAWrittenOffPhoneIsWaitedForOnceItIsBackAtWork(t *testing.T) {
 		})
 	}
 }
+
+func TestAWrittenOffPhoneIsWaitedForOnceItIsSeenAtWorkInAnOutage(t *testing.T) {
+	for _, story := range []string{"it is only switched on", "it gives a dose", "it gives a dose, and the colleague restarts"} {
+		t.Run(story, func(t *testing.T) {
+			inWard(t, func(_ *testing.T, w *darkWard) {
+				amals := w.fitWiFi(&w.amal)
+				w.do(func(s *server.Server) { must(0, s.WriteOffPhone("amal", true)) })
+				w.work(time.Minute)
+				w.loseServer()
+				if story != "it is only switched on" {
+					w.amal.write("P-1", "drug_dose", `"body":{"drug":"ceftriaxone","dose":"2 g","route":"IV"}`)
+				}
+				w.work(time.Minute)
+				w.bea.wantDue(drugs.DueYes)
+				if amals.setReach(false); story == "it gives a dose, and the colleague restarts" {
+					w.reopen(&w.bea)
+				}
+				if w.work(time.Minute); story == "it is only switched on" {
+					w.bea.wantDue(drugs.DueYes)
+				} else {
+					w.bea.wantDue(drugs.DueUnknown, "amal")
+				}
+			})
+		})
+	}
+}

@@ -101,6 +101,7 @@ func (a *App) filePosts() {
 		return keeps(&numbered, entity, author, self)
 	}
 	for _, e := range writes {
+		a.lastPosts[e.ID.Phone] = max(a.lastPosts[e.ID.Phone], e.Time)
 		own := e.ID.Phone == self.Phone
 		if own && a.inOutbox(e.ID) || a.shutOut(e.ID) || !a.files().FilePost(e, now(), ours) {
 			continue

@@ -140,8 +140,18 @@ func (a *App) staffOf(wards []string, visitors []event.PhoneID) (staff []roster.
 		anyone = anyone || !hasPhone
 	}
 	return slices.DeleteFunc(staff, func(m roster.Member) bool {
-		return m.Line == self.Line || m.Revoked || m.WrittenOff || !anyone && !serves[m.Ward] && !slices.Contains(visitors, m.Phone)
+		return m.Line == self.Line || m.Revoked || a.outOfUse(m) || !anyone && !serves[m.Ward] && !slices.Contains(visitors, m.Phone)
 	})
+}
+
+// outOfUse reports whether a device is written off, and has not been seen to record anything since the last server's list.
+// Only a server can end a write-off. A post does not say which copy of a phone wrote it.
+func (a *App) outOfUse(m roster.Member) bool {
+	if a.chartCache == nil { // opening it takes the engine, which the caller may hold
+		return m.WrittenOff
+	}
+	_, listedAt := a.files().List()
+	return m.WrittenOff && (m.Copied || m.Superseded || m.Retiring || a.lastPosts[m.Phone] <= listedAt)
 }
 
 // unheardIn gives the phones of some wards that may have written what this one has not been sent, the last heard first.

@@ -2,6 +2,7 @@ package app
 
 import (
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
@@ -13,7 +14,26 @@ func (a *App) mayLackUnlisted(entity event.Entity) bool {
 	files := a.files()
 	list, _ := files.List()
 	_, listed := list.Find(entity)
-	return !listed && (files.Card(entity).Depth == chartcache.Unfollowed || files.Behind(entity) || files.MayHavePast(entity))
+	return !listed && (a.lackedSaved || files.Card(entity).Depth == chartcache.Unfollowed || files.Behind(entity) || files.MayHavePast(entity))
+}
+
+// noticeLackOfSaved has the units that unstamped records name folded again, when the phone learns that it has missed saved
+// records, or has caught up. A receipt may be among those.
+func (a *App) noticeLackOfSaved(engine phone.Status) {
+	lacks := a.lacksSaved(engine)
+	if lacks == a.lackedSaved {
+		return
+	}
+	a.lackedSaved = lacks
+	named := a.files().Posted()
+	for _, w := range a.files().Writes() {
+		named = append(named, w.Entities...)
+	}
+	for _, entity := range named {
+		if record.TypeOf(entity) == record.UnitType {
+			a.touch(entity, nil)
+		}
+	}
 }
 
 // refoldNewlyListed has each unit that has come onto the list folded again, and so its patients. That ends the doubt of

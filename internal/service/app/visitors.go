@@ -53,7 +53,7 @@ func (a *App) openers() (all []silence.Silence) {
 	siteNow, assured := a.siteNow(), a.assurance(a.host.Status()).Term
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
 		add := func(id event.PhoneID, opened silence.Opened, knew int64) {
-			if m, ok := p.Roster().Member(id); ok && m.Role.Writes() && !m.Revoked && !m.WrittenOff {
+			if m, ok := p.Roster().Member(id); ok && m.Role.Writes() && !m.Revoked && !a.outOfUse(m) {
 				all = append(all, silence.Silence{Phone: id, Ward: m.Ward, Opened: opened, Knew: knew, Until: siteNow})
 			}
 		}

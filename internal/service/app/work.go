@@ -92,6 +92,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.notice(engine)
 	a.noticeWard(engine.Self.Ward)
 	a.noticeBasis()
+	a.noticeLackOfSaved(engine)
 	a.files().Retry()
 	if a.ownWrites.followed != a.version {
 		a.followOutbox()
