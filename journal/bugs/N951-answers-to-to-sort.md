@@ -33,4 +33,4 @@
 | The last stay's vital signs flagged the next. | An overruled discharge was raised only if a triage, an order or the like came before it. | It is raised whatever came before. Looking for vital signs would make readers disagree, since phones drop old ones. |
 | The judge wanted ward B, and the chart said A. | The patient was in A, by a move that was still on paper. The chart was right. | None, and no new excuse. |
 
-With those fixes, 25,000 fresh ordinary stories from seed 51000000 had no unmarked wrong answer. The 1,068 plain stories from seed 30100000 still end with 202 alerts, and 9 under To sort. The aim of 300,000 stories was not reached: it takes three hours on six idle cores. No failing story is known, so there is no expected-to-fail test.
+With those fixes, 25,000 fresh ordinary stories from seed 51000000 had no unmarked wrong answer. The 1,068 plain stories from seed 30100000 still end with 202 alerts, and 9 under To sort. The aim of 300,000 stories was not reached: it takes three hours on six idle cores. Another 80,000 then gave three: N1114, N1115 and N1116.
