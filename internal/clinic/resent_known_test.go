@@ -14,3 +14,7 @@ func TestACorrectedDoseThatFHIRSendsAgainStaysOutOrIsRaised(t *testing.T) {
 	p := patient(t, s, "P")
 	knownbug.Expect(t, "N1112", amountsGiven(p) == "" || len(p.Alerts) > 0, "%s counts again, with no alert", amountsGiven(p))
 }
+
+func TestAStopOutlastsTheCorrectionOfOneOfTwoEqualVersions(t *testing.T) {
+	knownbug.Expect(t, "N1194", !dueAfter(t, `"rate":"5 mg/h"`, "send send give stop correct"), "the other version is plainly due")
+}

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/model/event"
 )
 
 func TestAFHIROrderThatIsSentAgainAsStoppedIsNotDue(t *testing.T) {
@@ -122,4 +123,53 @@ func TestAWithheldFHIROrderFallsDueWhenItIsGivenAnotherStart(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAScheduledFHIROrderThatIsSentAgainKeepsItsNextTime(t *testing.T) {
+	for _, dose := range []string{`"given":false`, `"route":"IM"`} {
+		s := clinictest.New()
+		const course = `"every_h":6,"dose":"5 mg","authoredOn":"2026-03-01T00:00:00Z"`
+		s.Write(1, "P", "drug_dose", `{"order":%q,%s}`, s.Write(0, "P", "drug_order", morphineRequest, course), dose)
+		next := patient(t, s, "P").Orders[0].DueAt
+		s.Write(0, "P", "drug_order", morphineRequest, course)
+		equal(t, dose, patient(t, s, "P").Orders[1].DueAt, next)
+	}
+}
+
+func TestCorrectingOneOfTwoEqualVersionsOfAnOrderLeavesItsDoseToTheOther(t *testing.T) {
+	for _, regimen := range []string{`"dose":"5 mg"`, `"rate":"5 mg/h"`} {
+		for story, due := range map[string]bool{
+			"send send give correct": false, "send give send correct": false, "send send give correct correct send": false,
+			"send give correct send": true, "other send give correct": true, "send give anew correct": true,
+			"admit send give leave admit send correct": true, "admit leave admit send send give correct": false,
+		} {
+			equal(t, regimen+story, dueAfter(t, regimen, story), due)
+		}
+	}
+}
+
+// dueAfter tells a story of one FHIR order. A stop or a correction is of the version that was given.
+func dueAfter(t *testing.T, regimen, story string) bool {
+	s := clinictest.New()
+	versions := map[string]string{"send": regimen, "other": strings.Replace(regimen, "5", "8", 1), "anew": regimen + `,"authoredOn":"2026-03-01T02:03:00Z"`}
+	var last, given event.ID
+	for step := range strings.FieldsSeq(story) {
+		switch step {
+		case "give":
+			given = last
+			s.Write(1, "P", "drug_dose", `{"order":%q}`, given)
+		case "admit":
+			s.Write(1, "P", "register", `{"admit":true,"stay":"new"}`)
+		case "leave":
+			s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		case "stop":
+			s.Write(1, "P", "drug_order", `{"stop":%q}`, given)
+		case "correct":
+			s.Write(1, "P", "correction", `{"target":%q}`, given)
+		default:
+			last = s.Write(0, "P", "drug_order", morphineRequest, versions[step])
+		}
+	}
+	orders := patient(t, s, "P").Orders
+	return orders[len(orders)-1].DueState == drugs.DueYes
 }

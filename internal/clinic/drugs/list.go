@@ -60,6 +60,7 @@ type order struct {
 	parted      record.History // its record and its latest dose, if that is on another chart
 	lastVersion *record.Record // the one that it replaced, if FHIR has sent it again
 	restates    *order         // the same, if that had not ended and asked for the same
+	duplicates  []*order       // the corrected versions that asked for the same
 	stops       record.History // the last that staff wrote for it
 
 	orderedAnew     bool // it is dated after the one that it restates
@@ -91,6 +92,7 @@ func Fold(c Chart, table *Table) *List {
 	l.readOrders()
 	l.replaceVersions()
 	l.endOrders()
+	l.findDuplicates()
 	l.readDoses()
 	l.readCourses()
 	l.adoptParted()

@@ -69,6 +69,13 @@ func (l *List) inheritDoses() {
 				}
 			}
 		}
+		for _, duplicate := range o.duplicates {
+			for _, d := range record.Tail(duplicate.doses, record.LeastReach) {
+				if l.chart.StayEnd(d.record) == l.chart.StayEnd(o.record) { // a corrected order is itself in no stay
+					o.doses = append(o.doses, d)
+				}
+			}
+		}
 		if o.continues() && o.lastSent != "" {
 			near := record.Tail(l.doses, record.Reach(len(l.orders)))
 			if i := slices.IndexFunc(near, func(d *dose) bool { return d.record.Identity() == o.lastSent }); i >= 0 && !slices.Contains(o.doses, near[i]) {

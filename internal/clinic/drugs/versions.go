@@ -12,8 +12,8 @@ import (
 func (l *List) replaceVersions() {
 	latest, sent := map[[2]string]*order{}, map[[2]string]record.History{}
 	for _, o := range l.orders {
-		resource := [2]string{o.record.Field("id"), o.drugKey}
-		if resource[0] == "" || o.record.Field("resourceType") != "MedicationRequest" {
+		resource := [2]string{o.requestID(), o.drugKey}
+		if resource[0] == "" {
 			continue
 		}
 		afresh := o.record.EnteredAfresh(sent[resource])
@@ -34,15 +34,45 @@ func (l *List) replaceVersions() {
 	}
 }
 
+// requestID is the id that a FHIR order has in its own system. It is empty for any other order.
+func (o *order) requestID() string {
+	if o.record.Field("resourceType") != "MedicationRequest" {
+		return ""
+	}
+	return o.record.Field("id")
+}
+
+// findDuplicates ties each corrected version of a FHIR order to the one that its correction left, if they say the same.
+// An infusion that had been stopped is left out, or it would seem to run on.
+func (l *List) findDuplicates() {
+	for _, correction := range l.chart.History.Of(record.KindCorrection) {
+		struck := l.byID[correction.Subject()]
+		if struck == nil || !struck.record.Struck || struck.requestID() == "" || struck.Shape == Infusion && (struck.Stopped || len(struck.stops) > 0) {
+			continue
+		}
+		for _, o := range slices.Backward(record.Tail(l.byDrug[struck.drugKey], record.LeastReach)) {
+			if o.requestID() != struck.requestID() || byWriting(o.record, correction) > 0 {
+				continue
+			}
+			sameDates := (o.Time == struck.Time || o.record.Untimed() && struck.record.Untimed()) && !o.movesStartOf(struck)
+			if sameDates && o.sameRegimen(&struck.Prescription) && !slices.Contains(o.duplicates, struck) {
+				o.duplicates = append(o.duplicates, struck)
+			}
+			break
+		}
+	}
+}
+
 // goesOnFrom gives the earlier version whose doses are an order's own, or nil. A one-off that is ordered anew is wanted again,
-// but an infusion runs on unless staff had stopped it. A scheduled order already waits after any dose of its drug.
+// but an infusion runs on unless staff had stopped it. A schedule goes on if its dates are unchanged.
 // What was only withheld is wanted again if it has another start.
 func (o *order) goesOnFrom() *order {
 	e := o.restates
 	if e == nil || o.movesStartOf(e) && !slices.ContainsFunc(e.doses, func(d *dose) bool { return d.Given }) {
 		return nil
 	}
-	if o.Shape == Once && !o.orderedAnew || o.Shape == Infusion && (!o.orderedAnew || len(e.stops) == 0) {
+	if o.Shape == Once && !o.orderedAnew || o.Shape == Infusion && (!o.orderedAnew || len(e.stops) == 0) ||
+		o.Shape == Scheduled && !o.orderedAnew && !o.movesStartOf(e) {
 		return e
 	}
 	return nil

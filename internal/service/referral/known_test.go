@@ -35,3 +35,14 @@ func TestAPatientWhoWasRegisteredAgainUnderAnotherSpellingComesBackToTheirChart(
 	r.write(r.b, "P Q", "merge", `{"into":"Q"}`)
 	knownbug.Expect(t, "N1084", r.send(r.b, "Q", r.a) == "P", "they have a second chart, with an alert")
 }
+
+// These records are those of a wristband that changed hands, as in TestAnArrivalWithNoDetailsDoesNotMakeTheNextWearerTheSamePerson.
+func TestAPatientWhomBothSitesNameAfterTheTransferKeepsOneChart(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "T", "register", `{"admit":true}`)
+	r.send(r.a, "T", r.b)
+	r.write(r.a, "T", "discharge", `{"outcome":"transferred"}`)
+	r.write(r.b, "T", "register", `{"name":"Mohammed Haddad"}`)
+	r.write(r.a, "T", "register", `{"name":"Muhammad Haddad"}`)
+	knownbug.Expect(t, "N1195", r.send(r.a, "T", r.b) == "T", "they have a second chart, with an alert")
+}
