@@ -41,9 +41,12 @@ func TestNoCommandLeavesASecretInAFile(t *testing.T) {
 		search.follow(p)
 		return p
 	}
+	check(t, l.spare.cmd.Process.Signal(syscall.SIGSTOP)) // or it would take over from a slow restart
 	l.first.stop()
 	l.first.process = begin("serve", "--data", l.first.dir, "--listen", l.first.address(), "--copy", l.path("stick"), "--no-mdns")
+	l.first.awaitLog("listening")
 	l.first.await("whole", 1)
+	check(t, l.spare.cmd.Process.Signal(syscall.SIGCONT))
 	words := l.plant()
 
 	var ran []string
