@@ -18,3 +18,8 @@ The first two seeds show it in a rebuild. The story shows it after a plain outag
 But the site's standing names every such boot's phone, so it would doubt an order that nothing had disturbed. That cost, and the cost to a rebuild, were not measured before the release.
 
 **Left to try.** Have `Index.Order` add that doubt after the pulls, and only for a boot that was pulled to before the end of its phone's other boots.
+
+## Seed 70006795
+
+Its shortest story has three boots in an outage, and holders bring the first and the third before the second. It fails on 3 seeds of 100 at dadb352d, and on 4 now. The whole seed passes at dadb352d.
+With the change that was tried above, the seed passes, and the story fails on 0 seeds of 100. So it is taken for this bug.

@@ -18,3 +18,8 @@ This is the same bug. Every phone's clock was a year fast, and a clone's had bee
 It would also list a restored phone's lost writes last if its clock had jumped ahead, and a restore is commoner than a clone. It was not kept.
 
 `TestAClonesWriteKeepsItsPlaceThoughItsTwinsClockIsFast` has that story, and is expected to fail.
+
+## Seed 70006364
+
+This is taken for the same bug. A backup is restored to a second phone while the first is still in use. One twin writes, and the other's clock goes back an hour before it writes too.
+The shortest story fails on 27 seeds of 100, both now and at dadb352d. Without the step of the clock it fails on 0 of 50.

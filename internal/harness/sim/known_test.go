@@ -15,6 +15,7 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 		"N971":  "is not copied",
 		"N974":  "reordered",
 		"N1185": "reordered",
+		"N1186": "should have all that its author wrote",
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
