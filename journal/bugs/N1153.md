@@ -19,4 +19,4 @@ injection's maximum by weight. And it gave "Sevredol injection" its oral row. On
 and a dose's own form comes before its name's row.
 
 A third tester then showed that "Perfalgan injection" escaped `paracetamol infusion: Perfalgan`. A row that the dose names now gives way
-only to one of another form.
+only to one of another form, unless its routes rule the dose out. Without that last part, a fourth tester showed, "Voltaren injection" was held to the tablets' maximum.

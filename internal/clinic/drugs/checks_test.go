@@ -115,6 +115,7 @@ func TestAMaximumHoldsHoweverItsDrugIsWritten(t *testing.T) {
 		{"morphine syrup: Morfex | 10 mg\nmorphine tablets | 100 mg", "Morfex tablets", "oral", ""},
 		{"morphine infusion: Morfex | 10 mg\nmorphine | 100 mg", "Morfex injection", "IV", "is over"},
 		{"morphine tablets: Morfex | 10 mg\nmorphine oral | 100 mg", "Morfex capsules", "oral", "is over"},
+		{"morphine tablets: Morfex | 10 mg\nmorphine IM | 100 mg", "Morfex injection", "IM", ""},
 		{"morphine | 100 mg", "morphine PCA", "IV", ""},
 		{"paracetamol | 1 g", "paracetamol suppository", "", ""},
 		{"lidocaine | 200 mg\nadrenaline | 1 mg", "lidocaine with adrenaline", "", ""},

@@ -56,9 +56,9 @@ func (t *Table) limitsOf(drug *name, route string) (all []limit) {
 		}
 		limits = slices.DeleteFunc(limits, func(l limit) bool { return compareRoutes(l.route, route) == differ })
 		for _, l := range limits {
-			givesWay := func(other limit) bool { // a row that the dose names does so only to one of another form
-				return other.displaces(l, given) && (len(other.manner.forms) > 0 || !slices.Contains(named, l.row))
-			}
+			// A row that the dose names gives way only to one of another form, unless its routes rule the dose out.
+			firm := slices.Contains(named, l.row) && (len(l.manner.routes) == 0 || aptnessOf(l.manner, given) != otherManner)
+			givesWay := func(other limit) bool { return other.displaces(l, given) && (!firm || len(other.manner.forms) > 0) }
 			if slices.ContainsFunc(limits, givesWay) {
 				continue
 			}
